@@ -1,0 +1,58 @@
+package io.orthant.server.replica;
+
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A replica on this node, as the coordinator and placement see it. Only the event loop may call it. */
+public interface LocalReplica {
+    interface WriteCallback {
+        /** For {@code SaveTag}, {@code count} is the tag's size inside the range; otherwise it is 0. */
+        void onOutcome(Outcome outcome, long count);
+    }
+
+    /** Returns the descriptor at the applied index. */
+    RangeDescriptor getDescriptor();
+
+    @Nullable
+    String getLeaderNodeId();
+
+    boolean isLeader();
+
+    ReplicaStatus getStatus();
+
+    /** Returns null while the replica must not count toward a quorum (I6). */
+    @Nullable
+    Attestation attest();
+
+    /** Returns the applied version, however stale. */
+    ReadView getView();
+
+    /**
+     * Passes the applied version to {@code callback} once it includes {@code minimumIndex} and all that is committed
+     * now, usually before this method returns. Passes null if that takes over a second or the replica closes.
+     */
+    void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback);
+
+    /** Adds to the evaluation cost that placement balances. Any thread may call it. */
+    void recordEvaluation(long nanos);
+
+    /** Proposes {@code write} and calls {@code callback} exactly once, possibly before this method returns. */
+    void proposeWrite(Write write, WriteCallback callback);
+
+    /**
+     * Splits the range at {@code atId}, a multiple of 65,536. The outcome is {@code BUSY} during a move, and while a
+     * live follower lags.
+     */
+    void proposeSplit(long atId, Consumer<Outcome> callback);
+
+    /**
+     * Changes the members, one step at a time, until the voters are exactly {@code nodeIds}. A later call with other
+     * nodes takes over, and the earlier one ends with {@code BUSY}. A leader that is not in {@code nodeIds} transfers its
+     * leadership before the last step and reports {@code NOT_LEADER}; the caller repeats the call on the new leader.
+     */
+    void changeMembers(Set<String> nodeIds, Consumer<Outcome> callback);
+
+    /** Starts a leadership transfer if this replica leads and {@code nodeId} is an in-sync voter. */
+    void transferLeadership(String nodeId);
+}

@@ -1,0 +1,17 @@
+package io.orthant.server.replica;
+
+/** The result of a proposal. */
+public enum Outcome {
+    /** Applied, now or earlier, and acknowledged: a majority has fsynced a commit index that covers it. */
+    DONE,
+    /** Not applied: this replica does not lead the range, or has lost contact with its majority. */
+    NOT_LEADER,
+    /** Not applied: the range has other bounds. */
+    WRONG_RANGE,
+    /** Not applied: the producer has already sent a higher sequence. */
+    STALE_SEQUENCE,
+    /** Not applied: a memory or disk limit is reached, or another split or move is in progress. A retry may succeed. */
+    BUSY,
+    /** The replica lost its leadership after appending the entry, which may or may not commit. */
+    UNKNOWN
+}

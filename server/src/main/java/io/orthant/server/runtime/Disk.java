@@ -1,0 +1,42 @@
+package io.orthant.server.runtime;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.WritableByteChannel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The files of a node's data directory, by name. Every method may block. Any thread may call them. */
+public interface Disk {
+    /** A new file that is written sequentially. */
+    interface OutputFile extends WritableByteChannel {
+        /** Makes the bytes written so far, and the file's name, durable. */
+        void sync() throws IOException;
+    }
+
+    /** Returns the names that start with {@code prefix}, sorted. */
+    List<String> listFiles(String prefix) throws IOException;
+
+    /** Creates {@code name}, replacing any file of that name. */
+    OutputFile createFile(String name) throws IOException;
+
+    /** Maps a complete file into native memory. The mapping stays valid while reachable, also after a deletion. */
+    MemorySegment mapFile(String name) throws IOException;
+
+    /** Returns the content of a small file, or null if it does not exist. */
+    byte @Nullable [] readFile(String name) throws IOException;
+
+    /** Replaces the content of a small file atomically and durably. */
+    void replaceFile(String name, byte[] content) throws IOException;
+
+    /** Renames a file atomically and durably. */
+    void renameFile(String name, String newName) throws IOException;
+
+    /** Deletes a file if it exists. */
+    void deleteFile(String name) throws IOException;
+
+    /** Returns a value that a copy of the file does not share: its inode and birth time. */
+    String getFileIdentity(String name) throws IOException;
+
+    long getFreeBytes() throws IOException;
+}

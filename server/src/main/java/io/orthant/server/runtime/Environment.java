@@ -1,0 +1,22 @@
+package io.orthant.server.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a node uses besides the network; the simulator substitutes all of it.
+ *
+ * @param random only for the event loop
+ * @param heapBytes the heap limit, from which components derive their memory budgets
+ * @param fatalErrorHandler stops the node at once, as a crash would
+ */
+public record Environment(
+        String nodeId,
+        EventLoop loop,
+        Workers workers,
+        Disk disk,
+        RandomGenerator random,
+        MeterRegistry metrics,
+        long heapBytes,
+        Consumer<Throwable> fatalErrorHandler) {}

@@ -1,0 +1,52 @@
+package io.orthant.server.transport;
+
+import java.util.function.Consumer;
+
+/**
+ * Node-to-node messages, which are immutable records. A message may be lost, delayed, duplicated or reordered. Only the
+ * event loop may call these methods, and handlers run on it.
+ */
+public interface Transport {
+    /** Each lane has its own connection, so that large transfers do not delay small messages. */
+    enum Lane {
+        /** Counts and other small messages. */
+        INTERACTIVE,
+        /** Raft traffic and writes. */
+        REPLICATION,
+        /** Snapshot chunks, export blocks and other large transfers. */
+        BULK
+    }
+
+    interface Handler<M> {
+        void handleMessage(String senderNodeId, M message);
+    }
+
+    /**
+     * Queues {@code message}; messages of one loop iteration share a system call. A message to this node itself is
+     * delivered in a later task, without encoding.
+     *
+     * @return false if the message was certainly not sent: the address is unknown, connecting has just failed, or the
+     *     queue is full
+     */
+    boolean send(String nodeId, Lane lane, Record message);
+
+    <M extends Record> void register(Class<M> messageType, Handler<M> handler);
+
+    /** Adds a listener for the ID of a node whose connection broke or could not be opened. */
+    void addDisconnectListener(Consumer<String> listener);
+
+    /** Sets the {@code host:port} of a node. An incoming connection also tells the address of its sender. */
+    void setAddress(String nodeId, String address);
+
+    /** Sends {@code message} to a seed whose node ID is not known yet. */
+    void sendToAddress(String address, Record message);
+
+    /**
+     * Sets the cluster ID, which is 0 before the node has joined. Nodes with different nonzero IDs exchange nothing, and
+     * a node with ID 0 exchanges only messages that implement {@link JoinMessage}.
+     */
+    void setClusterId(long clusterId);
+
+    /** Marks the messages that may cross a connection before both ends belong to the cluster. */
+    interface JoinMessage {}
+}
