@@ -1,0 +1,8 @@
+package io.orthant.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The size of an audience and its users per tag, largest first, ties by name. */
+public record BreakdownResponse(
+        long count, List<TagCount> tags, @Nullable List<String> unverifiedTags) {}

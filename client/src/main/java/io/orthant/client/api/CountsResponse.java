@@ -1,0 +1,7 @@
+package io.orthant.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts of several expressions, all from the same version of each range. */
+public record CountsResponse(long[] counts, @Nullable List<String> unverifiedTags) {}

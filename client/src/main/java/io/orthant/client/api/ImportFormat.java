@@ -1,0 +1,19 @@
+package io.orthant.client.api;
+
+import java.util.Locale;
+
+/** The encoding of an import's body. */
+public enum ImportFormat {
+    /** Rows with a header that names {@code user_id}, {@code tag} and optionally {@code op}. */
+    CSV,
+    /** One ID per line, for one tag. */
+    TEXT,
+    ROARING32,
+    ROARING64,
+    /** Many tags at once, as {@code BundleWriter} encodes them. */
+    BUNDLE;
+
+    public String getWireName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

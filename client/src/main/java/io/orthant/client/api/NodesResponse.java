@@ -1,0 +1,6 @@
+package io.orthant.client.api;
+
+import java.util.List;
+
+/** All members of the cluster. */
+public record NodesResponse(List<NodeInfo> nodes) {}

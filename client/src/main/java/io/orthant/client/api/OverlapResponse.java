@@ -1,0 +1,7 @@
+package io.orthant.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pairwise intersections: {@code counts[i][j]} users match both expression i and expression j. */
+public record OverlapResponse(long[][] counts, @Nullable List<String> unverifiedTags) {}

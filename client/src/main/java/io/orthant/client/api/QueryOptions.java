@@ -1,0 +1,32 @@
+package io.orthant.client.api;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The optional fields of every query.
+ *
+ * @param fromId inclusive lower bound
+ * @param toId exclusive upper bound, or null for none
+ * @param allowUnknownTags reads an unknown tag as empty instead of failing
+ * @param timeout limit of the whole call including retries, or null for the client's default
+ */
+public record QueryOptions(
+        long fromId,
+        @Nullable Long toId,
+        boolean allowUnknownTags,
+        @Nullable Duration timeout) {
+    public static final QueryOptions DEFAULT = new QueryOptions(0, null, false, null);
+
+    public QueryOptions withInterval(long newFromId, @Nullable Long newToId) {
+        return new QueryOptions(newFromId, newToId, allowUnknownTags, timeout);
+    }
+
+    public QueryOptions withAllowUnknownTags(boolean allow) {
+        return new QueryOptions(fromId, toId, allow, timeout);
+    }
+
+    public QueryOptions withTimeout(Duration newTimeout) {
+        return new QueryOptions(fromId, toId, allowUnknownTags, newTimeout);
+    }
+}

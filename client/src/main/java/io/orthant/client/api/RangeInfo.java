@@ -1,0 +1,14 @@
+package io.orthant.client.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A range and its replica group. {@code replicas} are the node IDs of the voters. */
+public record RangeInfo(
+        String rangeId,
+        long fromId,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long toId,
+        List<String> replicas,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String leader,
+        List<String> inSyncReplicas) {}

@@ -1,0 +1,4 @@
+package io.orthant.client.api;
+
+/** A tag and a number of its users. */
+public record TagCount(String tag, long count) {}

@@ -1,0 +1,10 @@
+package io.orthant.client.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One page of tags by name. {@code nextTag} starts the next page, and is null on the last. */
+public record TagsResponse(
+        List<TagCount> tags,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String nextTag) {}

@@ -1,0 +1,2 @@
+/** The Java client of an Orthant cluster. Start at {@link io.orthant.client.OrthantClient}. */
+package io.orthant.client;
