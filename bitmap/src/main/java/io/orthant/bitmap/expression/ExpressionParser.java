@@ -1,0 +1,211 @@
+package io.orthant.bitmap.expression;
+
+import io.orthant.bitmap.expression.Lexer.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A recursive-descent parser. Only parentheses recurse, so {@link #MAX_DEPTH} bounds the stack.
+ *
+ * <pre>
+ * or       = xor {OR xor}
+ * xor      = and {XOR and}
+ * and      = not {AND not | BUT NOT not}
+ * not      = {NOT} primary
+ * primary  = name | ALL | "(" or ")" | ANY "(" argument {"," argument} ")"
+ *          | AT_LEAST "(" integer "," argument {"," argument} ")"
+ * argument = pattern | or
+ * </pre>
+ */
+public final class ExpressionParser {
+    public static final int MAX_OPERANDS = 1024;
+    public static final int MAX_DEPTH = 64;
+
+    private final Lexer lexer;
+    private int operandCount;
+    private int depth;
+
+    private ExpressionParser(String text) {
+        lexer = new Lexer(text);
+    }
+
+    /**
+     * Parses {@code text} and normalizes the tag names in it.
+     *
+     * @throws ExpressionException if it is malformed or past a limit
+     */
+    public static Expression parse(String text) {
+        ExpressionParser parser = new ExpressionParser(text);
+        parser.lexer.readToken();
+        Expression expression = parser.parseOr();
+        parser.expectAfterOperand(Kind.END, "an operator or the end of the expression");
+        return expression;
+    }
+
+    private Expression parseOr() {
+        return parseChain(Kind.OR, this::parseXor, Expression.Or::new);
+    }
+
+    private Expression parseXor() {
+        return parseChain(Kind.XOR, this::parseAnd, Expression.Xor::new);
+    }
+
+    private Expression parseChain(
+            Kind operator, Supplier<Expression> operandParser, Function<List<Expression>, Expression> constructor) {
+        Expression first = operandParser.get();
+        if (lexer.getKind() != operator) {
+            return first;
+        }
+        List<Expression> operands = new ArrayList<>();
+        operands.add(first);
+        while (acceptToken(operator)) {
+            operands.add(operandParser.get());
+        }
+        return constructor.apply(operands);
+    }
+
+    private Expression parseAnd() {
+        List<Expression> operands = new ArrayList<>();
+        do {
+            operands.add(parseNot());
+        } while (acceptToken(Kind.AND) || acceptBut());
+        return operands.size() == 1 ? operands.getFirst() : new Expression.And(operands);
+    }
+
+    /** Leaves the NOT of BUT NOT for the next operand. */
+    private boolean acceptBut() {
+        if (!acceptToken(Kind.BUT)) {
+            return false;
+        }
+        if (lexer.getKind() != Kind.NOT) {
+            throw createMismatch("NOT after BUT", "");
+        }
+        return true;
+    }
+
+    /** Two NOTs cancel, because every set is a subset of ALL; a long chain of them therefore adds no depth. */
+    private Expression parseNot() {
+        boolean negated = false;
+        while (acceptToken(Kind.NOT)) {
+            negated = !negated;
+        }
+        Expression operand = parsePrimary();
+        return negated ? new Expression.Not(operand) : operand;
+    }
+
+    private Expression parsePrimary() {
+        return switch (lexer.getKind()) {
+            case BARE_NAME, QUOTED_NAME -> acceptOperand(new Expression.Tag(normalizeValue(TagNames::normalize)));
+            case ALL -> acceptOperand(new Expression.All());
+            case OPEN -> {
+                openParenthesis("");
+                Expression inner = parseOr();
+                closeParenthesis("an operator or \")\"");
+                yield inner;
+            }
+            case ANY -> {
+                lexer.readToken();
+                openParenthesis("ANY");
+                yield new Expression.Or(parseArguments());
+            }
+            case AT_LEAST -> {
+                lexer.readToken();
+                openParenthesis("AT_LEAST");
+                int threshold = parseThreshold();
+                yield new Expression.AtLeast(threshold, parseArguments());
+            }
+            case PATTERN ->
+                throw lexer.createError("the pattern " + lexer.describeToken()
+                        + " is allowed only as a whole argument of ANY(...) or AT_LEAST(k, ...)");
+            case AND, OR, XOR, BUT -> throw createMismatch("a tag", "; a tag named like a keyword needs quotes");
+            case NOT, CLOSE, COMMA, END -> throw createMismatch("a tag", "");
+        };
+    }
+
+    private int parseThreshold() {
+        long threshold = 0;
+        String digits = lexer.getValue();
+        if (lexer.getKind() == Kind.BARE_NAME && digits.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+            for (int index = 0; index < digits.length(); index++) {
+                // Saturating is exact: every k above the argument count gives the empty set.
+                threshold = Math.min(Integer.MAX_VALUE, threshold * 10 + (digits.charAt(index) - '0'));
+            }
+        }
+        if (threshold < 1) {
+            throw createMismatch("an integer k of at least 1 as the first argument of AT_LEAST", "");
+        }
+        lexer.readToken();
+        if (!acceptToken(Kind.COMMA)) {
+            throw createMismatch("\",\" after k", "");
+        }
+        return (int) threshold;
+    }
+
+    private List<Expression> parseArguments() {
+        List<Expression> arguments = new ArrayList<>();
+        do {
+            arguments.add(
+                    lexer.getKind() == Kind.PATTERN
+                            ? acceptOperand(new Expression.Pattern(normalizeValue(TagNames::normalizePrefix)))
+                            : parseOr());
+        } while (acceptToken(Kind.COMMA));
+        closeParenthesis("\",\" or \")\"");
+        return arguments;
+    }
+
+    private String normalizeValue(Function<String, String> normalizer) {
+        try {
+            return normalizer.apply(lexer.getValue());
+        } catch (IllegalArgumentException e) {
+            throw lexer.createError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Expression acceptOperand(Expression operand) {
+        if (++operandCount > MAX_OPERANDS) {
+            throw lexer.createLimitError("the expression has more than " + MAX_OPERANDS + " operands");
+        }
+        lexer.readToken();
+        return operand;
+    }
+
+    private void openParenthesis(String keyword) {
+        if (lexer.getKind() != Kind.OPEN) {
+            throw createMismatch("\"(\" after " + keyword, "; a tag named like a keyword needs quotes");
+        }
+        if (++depth > MAX_DEPTH) {
+            throw lexer.createLimitError("the expression has more than " + MAX_DEPTH + " levels of parentheses");
+        }
+        lexer.readToken();
+    }
+
+    private void closeParenthesis(String expected) {
+        expectAfterOperand(Kind.CLOSE, expected);
+        depth--;
+    }
+
+    private void expectAfterOperand(Kind kind, String expected) {
+        if (!acceptToken(kind)) {
+            String hint = switch (lexer.getKind()) {
+                case BARE_NAME -> "; a tag name with spaces needs quotes";
+                case NOT -> "; write AND NOT or BUT NOT";
+                default -> "";
+            };
+            throw createMismatch(expected, hint);
+        }
+    }
+
+    private boolean acceptToken(Kind kind) {
+        if (lexer.getKind() != kind) {
+            return false;
+        }
+        lexer.readToken();
+        return true;
+    }
+
+    private ExpressionException createMismatch(String expected, String hint) {
+        return lexer.createError("expected " + expected + " but found " + lexer.describeToken() + hint);
+    }
+}

@@ -1,0 +1,111 @@
+package io.orthant.bitmap.expression;
+
+import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
+import java.util.Comparator;
+
+/** Normalization, validation, order and quoting of tag names. */
+public final class TagNames {
+    public static final int MAX_UTF8_BYTES = 256;
+
+    /** Code point order, which equals the byte order of UTF-8, unlike {@link String#compareTo}. */
+    public static final Comparator<String> ORDER = TagNames::compare;
+
+    /** NFC composes at most 4 code points into one; longer input is refused before the superlinear normalization. */
+    private static final int MAX_UNNORMALIZED_CHARS = 4 * MAX_UTF8_BYTES;
+
+    /** Enough to recognize a value in an error message. */
+    private static final int MAX_DESCRIBED_CODE_POINTS = 60;
+
+    private TagNames() {}
+
+    /**
+     * Returns the NFC form of {@code name}.
+     *
+     * @throws IllegalArgumentException if it is not a valid tag name; the message names the value and the rule
+     */
+    public static String normalize(String name) {
+        String normalized = normalizePrefix(name);
+        if (normalized.isEmpty()) {
+            throw new IllegalArgumentException("tag name is empty");
+        }
+        if (isSpace(normalized.charAt(0)) || isSpace(normalized.charAt(normalized.length() - 1))) {
+            throw createError(name, "starts or ends with a space");
+        }
+        return normalized;
+    }
+
+    /** Like {@link #normalize}, but a prefix may be empty or end with a space. */
+    public static String normalizePrefix(String prefix) {
+        if (prefix.length() <= MAX_UTF8_BYTES && isPrintableAscii(prefix)) {
+            return prefix;
+        }
+        if (prefix.length() <= MAX_UNNORMALIZED_CHARS) {
+            prefix.codePoints().forEach(codePoint -> {
+                int type = Character.getType(codePoint);
+                if (type == Character.CONTROL || type == Character.SURROGATE) {
+                    String kind = type == Character.CONTROL ? "control character" : "unpaired surrogate";
+                    throw createError(prefix, String.format("contains the %s U+%04X", kind, codePoint));
+                }
+            });
+            String normalized = Normalizer.normalize(prefix, Normalizer.Form.NFC);
+            if (normalized.getBytes(StandardCharsets.UTF_8).length <= MAX_UTF8_BYTES) {
+                return normalized;
+            }
+        }
+        throw createError(prefix, "is longer than " + MAX_UTF8_BYTES + " UTF-8 bytes");
+    }
+
+    /** Returns {@code name} as it is written in an expression: bare if possible, otherwise in double quotes. */
+    public static String quote(String name) {
+        if (!name.isEmpty() && name.codePoints().allMatch(Lexer::isBareCharacter) && Lexer.findKeyword(name) == null) {
+            return name;
+        }
+        return '"' + name.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    }
+
+    /** Returns arbitrary user text in quotes for an error message: truncated, and with unprintable characters escaped. */
+    public static String describe(String text) {
+        StringBuilder result = new StringBuilder("\"");
+        text.codePoints().limit(MAX_DESCRIBED_CODE_POINTS).forEach(codePoint -> {
+            int type = Character.getType(codePoint);
+            if (type == Character.CONTROL || type == Character.SURROGATE || type == Character.FORMAT) {
+                result.append(String.format("\\u%04X", codePoint));
+            } else {
+                result.appendCodePoint(codePoint);
+            }
+        });
+        boolean truncated = text.codePointCount(0, text.length()) > MAX_DESCRIBED_CODE_POINTS;
+        return result.append(truncated ? "...\"" : "\"").toString();
+    }
+
+    /** Compares by code point. */
+    public static int compare(String left, String right) {
+        int commonLength = Math.min(left.length(), right.length());
+        for (int index = 0; index < commonLength; index++) {
+            if (left.charAt(index) != right.charAt(index)) {
+                return Integer.compare(left.codePointAt(index), right.codePointAt(index));
+            }
+        }
+        return Integer.compare(left.length(), right.length());
+    }
+
+    /** Includes the no-break spaces, which {@link Character#isWhitespace} leaves out. */
+    static boolean isSpace(int codePoint) {
+        return Character.isWhitespace(codePoint) || Character.isSpaceChar(codePoint);
+    }
+
+    private static boolean isPrintableAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character > '~') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static IllegalArgumentException createError(String name, String problem) {
+        return new IllegalArgumentException("tag name " + describe(name) + " " + problem);
+    }
+}
