@@ -1,0 +1,145 @@
+package io.orthant.server.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.orthant.server.codec.ContainerCodecs.CollectionCodec;
+import io.orthant.server.codec.ContainerCodecs.MapCodec;
+import io.orthant.server.codec.ContainerCodecs.NullableCodec;
+import io.orthant.server.codec.ContainerCodecs.UnionCodec;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes records as their index in a list of types, followed by their components. Any thread may call it. Construction
+ * takes milliseconds, so keep an instance in a constant.
+ *
+ * <p>A component is a primitive other than {@code char}, its box, a string, an enum, {@code byte[]}, {@code int[]},
+ * {@code long[]}, a list, set or map, a record, or a sealed interface of records. Only a type that is annotated {@link
+ * Nullable} may be null. The encoding holds no names, so any change of {@link #describeSchema} needs a new format version.
+ */
+public final class RecordCodec {
+    private final Map<Class<?>, ComponentsCodec> codecsByRecordType = new HashMap<>();
+    private final List<Class<? extends Record>> types;
+    private final UnionCodec root = new UnionCodec();
+
+    public RecordCodec(List<Class<? extends Record>> types) {
+        this.types = List.copyOf(types);
+        types.forEach(type -> root.addVariant(type, resolveRecord(type)));
+    }
+
+    public byte[] encode(Record value) {
+        ByteBuf output = Unpooled.buffer();
+        encode(value, output);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /** Appends {@code value} to {@code output}, which must not be a composite buffer. */
+    public void encode(Record value, ByteBuf output) {
+        root.write(output, value);
+    }
+
+    /**
+     * Reads one record and advances the position of {@code input} past it.
+     *
+     * @throws MalformedRecordException if the bytes are not a record; allocation is proportional to the input's size
+     */
+    public Record decode(ByteBuffer input) {
+        ByteBuf wrapper = Unpooled.wrappedBuffer(input);
+        Record value = decode(wrapper);
+        input.position(input.position() + wrapper.readerIndex());
+        return value;
+    }
+
+    /** Like {@link #decode(ByteBuffer)}; the result does not refer to {@code input}. */
+    public Record decode(ByteBuf input) {
+        try {
+            return (Record) requireNonNull(root.read(input, 0));
+        } catch (IndexOutOfBoundsException | ArithmeticException e) {
+            throw new MalformedRecordException("record is truncated or holds an integer out of range", e);
+        }
+    }
+
+    /** Returns the layout of every type, one per line. */
+    public String describeSchema() {
+        StringBuilder schema = new StringBuilder();
+        Set<Class<?>> described = new HashSet<>();
+        for (int index = 0; index < types.size(); index++) {
+            requireNonNull(codecsByRecordType.get(types.get(index)))
+                    .describe(schema.append(index).append(' '), described);
+            schema.append('\n');
+        }
+        return schema.toString();
+    }
+
+    private ValueCodec resolveType(AnnotatedType type) {
+        ValueCodec codec = type instanceof AnnotatedParameterizedType parameterized
+                ? resolveContainer(parameterized)
+                : resolveClass((Class<?>) type.getType());
+        return type.isAnnotationPresent(Nullable.class) ? new NullableCodec(codec) : codec;
+    }
+
+    private ValueCodec resolveContainer(AnnotatedParameterizedType type) {
+        Class<?> rawType = (Class<?>) ((ParameterizedType) type.getType()).getRawType();
+        AnnotatedType[] arguments = type.getAnnotatedActualTypeArguments();
+        if (rawType == List.class || rawType == Set.class) {
+            return new CollectionCodec(resolveType(arguments[0]), rawType == Set.class);
+        }
+        if (rawType.isAssignableFrom(TreeMap.class) && arguments.length == 2) {
+            return new MapCodec(resolveType(arguments[0]), resolveType(arguments[1]), rawType != Map.class);
+        }
+        throw new IllegalArgumentException("unsupported component type " + type);
+    }
+
+    private ValueCodec resolveClass(Class<?> type) {
+        if (type.isRecord()) {
+            return resolveRecord(type);
+        }
+        if (type.isInterface() && type.isSealed()) {
+            Set<Class<?>> variants = new LinkedHashSet<>();
+            collectVariants(type, variants);
+            UnionCodec union = new UnionCodec();
+            variants.forEach(variant -> union.addVariant(variant, resolveClass(variant)));
+            return union;
+        }
+        ValueCodec leaf =
+                LeafCodecs.findCodec(MethodType.methodType(type).wrap().returnType());
+        if (leaf == null) {
+            throw new IllegalArgumentException("unsupported component type " + type.getName());
+        }
+        return leaf;
+    }
+
+    private static void collectVariants(Class<?> type, Set<Class<?>> variants) {
+        if (type.isInterface() && type.isSealed()) {
+            for (Class<?> subtype : type.getPermittedSubclasses()) {
+                collectVariants(subtype, variants);
+            }
+        } else {
+            variants.add(type);
+        }
+    }
+
+    private ComponentsCodec resolveRecord(Class<?> type) {
+        ComponentsCodec codec = codecsByRecordType.get(type);
+        if (codec == null) {
+            codec = new ComponentsCodec(type);
+            codecsByRecordType.put(type, codec);
+            codec.resolveComponents(this::resolveType);
+        }
+        return codec;
+    }
+}

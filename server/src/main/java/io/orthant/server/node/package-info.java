@@ -1,0 +1,2 @@
+/** Assembles the components into a node. */
+package io.orthant.server.node;
