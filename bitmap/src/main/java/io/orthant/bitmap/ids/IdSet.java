@@ -1,0 +1,472 @@
+package io.orthant.bitmap.ids;
+
+import io.orthant.bitmap.IdInterval;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable sorted set of user IDs.
+ *
+ * <p>The encoding is one block per non-empty chunk, in ascending order: the chunk index and the cardinality minus one as
+ * varints, then little-endian 16-bit values (up to {@link #MAX_ARRAY_CARDINALITY}), a bitset, or nothing for a full
+ * chunk. Equal sets have equal bytes. Blocks are self-contained, so cutting a set at a chunk bound is a byte copy. The
+ * message, batch or file that contains a set carries the format version.
+ */
+public final class IdSet {
+    public static final IdSet EMPTY = new IdSet(new byte[0], 0);
+
+    public static final int CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
+    public static final int WORD_COUNT = CHUNK_SIZE / Long.SIZE;
+
+    /** The cardinality at which an array is as large as a bitset. */
+    public static final int MAX_ARRAY_CARDINALITY = 4096;
+
+    static final int BITSET_BYTES = CHUNK_SIZE / Byte.SIZE;
+    static final long MAX_CHUNK_INDEX = Long.MAX_VALUE >>> IdInterval.CHUNK_BITS;
+
+    private final byte[] bytes;
+    private final long cardinality;
+
+    private IdSet(byte[] bytes, long cardinality) {
+        this.bytes = bytes;
+        this.cardinality = cardinality;
+    }
+
+    /** Returns the set of {@code userIds}, which may be unsorted and contain duplicates. */
+    public static IdSet of(long... userIds) {
+        long[] sorted = userIds.clone();
+        Arrays.sort(sorted);
+        Builder builder = new Builder();
+        for (long userId : sorted) {
+            builder.add(userId);
+        }
+        return builder.build();
+    }
+
+    /**
+     * Wraps the result of {@link #toBytes()} without copying it.
+     *
+     * @throws IllegalArgumentException if the blocks are truncated or out of order
+     */
+    public static IdSet fromBytes(byte[] bytes) {
+        return new IdSet(bytes, new Cursor().reset(bytes, 0, bytes.length).checkBlocks(IdInterval.ALL));
+    }
+
+    /** Returns the encoding, not a copy; the caller must not change it. */
+    public byte[] toBytes() {
+        return bytes;
+    }
+
+    public int getByteCount() {
+        return bytes.length;
+    }
+
+    public long getCardinality() {
+        return cardinality;
+    }
+
+    public boolean isEmpty() {
+        return cardinality == 0;
+    }
+
+    public Cursor openCursor() {
+        return new Cursor().reset(bytes, 0, bytes.length);
+    }
+
+    /** Returns the smallest interval that contains the set, which must not be empty. */
+    public IdInterval getBounds() {
+        Cursor cursor = openCursor();
+        if (!cursor.next()) {
+            throw new IllegalStateException("an empty set has no bounds");
+        }
+        long firstId = cursor.getBaseId() + cursor.getFirstValue();
+        while (cursor.position < cursor.end) {
+            cursor.next();
+        }
+        return new IdInterval(firstId, cursor.getBaseId() + cursor.getLastValue());
+    }
+
+    /** Passes each ID to {@code action}, in ascending order. */
+    public void forEach(LongConsumer action) {
+        for (Cursor cursor = openCursor(); cursor.next(); ) {
+            cursor.forEachId(action);
+        }
+    }
+
+    public long[] toArray() {
+        long[] userIds = new long[Math.toIntExact(cardinality)];
+        int[] size = {0};
+        forEach(userId -> userIds[size[0]++] = userId);
+        return userIds;
+    }
+
+    /** Returns the IDs inside {@code interval}, whose bounds need not be chunk bounds. */
+    public IdSet slice(IdInterval interval) {
+        Builder builder = new Builder();
+        for (Cursor cursor = openCursor(); cursor.next() && cursor.getBaseId() <= interval.lastId(); ) {
+            long lastId = cursor.getBaseId() + (CHUNK_SIZE - 1);
+            if (interval.contains(cursor.getBaseId()) && interval.contains(lastId)) {
+                builder.addChunk(cursor);
+            } else if (lastId >= interval.firstId()) {
+                cursor.forEachId(userId -> {
+                    if (interval.contains(userId)) {
+                        builder.add(userId);
+                    }
+                });
+            }
+        }
+        return builder.build();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof IdSet set && Arrays.equals(bytes, set.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        return cardinality <= 20 ? Arrays.toString(toArray()) : cardinality + " IDs in " + getBounds();
+    }
+
+    /** Iterates over the non-empty chunks without allocating. A value is the low 16 bits of an ID. */
+    public static final class Cursor {
+        private byte[] bytes = new byte[0];
+        private int position;
+        private int end;
+        private int blockOffset;
+        private int payloadOffset;
+        private long chunkIndex;
+        private int cardinality;
+
+        Cursor() {}
+
+        Cursor reset(byte[] bytes, int offset, int end) {
+            this.bytes = bytes;
+            this.position = offset;
+            this.end = end;
+            return this;
+        }
+
+        /** Advances to the next chunk and returns whether there is one. */
+        public boolean next() {
+            if (position >= end) {
+                return false;
+            }
+            blockOffset = position;
+            chunkIndex = readVarint();
+            cardinality = (int) readVarint() + 1;
+            payloadOffset = position;
+            position += isArray() ? cardinality * Character.BYTES : isFull() ? 0 : BITSET_BYTES;
+            return true;
+        }
+
+        public long getChunkIndex() {
+            return chunkIndex;
+        }
+
+        /** Returns the ID of value 0 in this chunk. */
+        public long getBaseId() {
+            return chunkIndex << IdInterval.CHUNK_BITS;
+        }
+
+        public int getCardinality() {
+            return cardinality;
+        }
+
+        /** Returns whether {@link #getValue} applies to this chunk; otherwise {@link #getWord} does. */
+        public boolean isArray() {
+            return cardinality <= MAX_ARRAY_CARDINALITY;
+        }
+
+        public boolean isFull() {
+            return cardinality == CHUNK_SIZE;
+        }
+
+        public char getValue(int index) {
+            return (char) ByteSink.CHARS.get(bytes, payloadOffset + index * Character.BYTES);
+        }
+
+        public long getWord(int index) {
+            return isFull() ? -1L : (long) ByteSink.LONGS.get(bytes, payloadOffset + index * Long.BYTES);
+        }
+
+        /** Writes the sorted values of a chunk in any encoding to the start of {@code values}; returns their count. */
+        public int copyValues(char[] values) {
+            if (isArray()) {
+                for (int index = 0; index < cardinality; index++) {
+                    values[index] = getValue(index);
+                }
+                return cardinality;
+            }
+            int count = 0;
+            for (int index = 0; index < WORD_COUNT; index++) {
+                for (long word = getWord(index); word != 0; word &= word - 1) {
+                    values[count++] = (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word));
+                }
+            }
+            return count;
+        }
+
+        /** Overwrites the 1,024 {@code words} with a chunk in any encoding. */
+        public void copyWords(long[] words) {
+            Arrays.fill(words, 0, WORD_COUNT, 0);
+            setBits(words);
+        }
+
+        /** Sets the bits of a chunk in any encoding in the 1,024 {@code words}. */
+        public void setBits(long[] words) {
+            if (isArray()) {
+                for (int index = 0; index < cardinality; index++) {
+                    char value = getValue(index);
+                    words[value >>> 6] |= 1L << value;
+                }
+            } else {
+                for (int index = 0; index < WORD_COUNT; index++) {
+                    words[index] |= getWord(index);
+                }
+            }
+        }
+
+        /** Clears the bits of a chunk in any encoding in the 1,024 {@code words}. */
+        public void clearBits(long[] words) {
+            if (isArray()) {
+                for (int index = 0; index < cardinality; index++) {
+                    char value = getValue(index);
+                    words[value >>> 6] &= ~(1L << value);
+                }
+            } else {
+                for (int index = 0; index < WORD_COUNT; index++) {
+                    words[index] &= ~getWord(index);
+                }
+            }
+        }
+
+        /** Passes each ID of this chunk to {@code action}, in ascending order. */
+        public void forEachId(LongConsumer action) {
+            long baseId = getBaseId();
+            if (isArray()) {
+                for (int index = 0; index < cardinality; index++) {
+                    action.accept(baseId + getValue(index));
+                }
+                return;
+            }
+            for (int index = 0; index < WORD_COUNT; index++) {
+                for (long word = getWord(index); word != 0; word &= word - 1) {
+                    action.accept(baseId + (long) index * Long.SIZE + Long.numberOfTrailingZeros(word));
+                }
+            }
+        }
+
+        int getBlockOffset() {
+            return blockOffset;
+        }
+
+        /** Returns the offset after the current block. */
+        int getPosition() {
+            return position;
+        }
+
+        long readVarint() {
+            long value = 0;
+            for (int shift = 0; ; shift += 7) {
+                byte next = bytes[position++];
+                value |= (next & 0x7FL) << shift;
+                if (next >= 0) {
+                    return value;
+                }
+            }
+        }
+
+        /** Checks that the remaining blocks are complete, ascending and in chunks of {@code bounds}; counts their IDs. */
+        long checkBlocks(IdInterval bounds) {
+            long total = 0;
+            long minimumChunkIndex = bounds.firstId() >>> IdInterval.CHUNK_BITS;
+            try {
+                while (next()) {
+                    if (chunkIndex < minimumChunkIndex
+                            || chunkIndex > bounds.lastId() >>> IdInterval.CHUNK_BITS
+                            || cardinality < 1
+                            || cardinality > CHUNK_SIZE
+                            || position > end) {
+                        throw new IllegalArgumentException("invalid ID block at offset " + blockOffset + ": chunkIndex="
+                                + chunkIndex + ", cardinality=" + cardinality + ", bounds=" + bounds);
+                    }
+                    minimumChunkIndex = chunkIndex + 1;
+                    total += cardinality;
+                }
+            } catch (IndexOutOfBoundsException e) {
+                throw new IllegalArgumentException("truncated ID block at offset " + blockOffset, e);
+            }
+            return total;
+        }
+
+        private int getFirstValue() {
+            if (isArray()) {
+                return getValue(0);
+            }
+            int index = 0;
+            while (getWord(index) == 0) {
+                index++;
+            }
+            return index * Long.SIZE + Long.numberOfTrailingZeros(getWord(index));
+        }
+
+        private int getLastValue() {
+            if (isArray()) {
+                return getValue(cardinality - 1);
+            }
+            int index = WORD_COUNT - 1;
+            while (getWord(index) == 0) {
+                index--;
+            }
+            return index * Long.SIZE + Long.SIZE - 1 - Long.numberOfLeadingZeros(getWord(index));
+        }
+    }
+
+    /** Builds a set from IDs or whole chunks in ascending order. {@link #build()} resets it for reuse. */
+    public static final class Builder {
+        private final ByteSink sink = new ByteSink(64);
+        private long cardinality;
+        private long lastChunkIndex = -1;
+
+        /** The values that {@link #add} has collected for {@code lastChunkIndex} and that are not encoded yet. */
+        private char[] pendingValues = new char[16];
+
+        private int pendingCount;
+
+        /** Adds an ID that is not below any earlier one; a repeated ID is ignored. */
+        public Builder add(long userId) {
+            long chunkIndex = userId >>> IdInterval.CHUNK_BITS;
+            char value = (char) userId;
+            if (chunkIndex != lastChunkIndex || pendingCount == 0) {
+                beginChunk(chunkIndex);
+            } else if (value == pendingValues[pendingCount - 1]) {
+                return this;
+            } else if (value < pendingValues[pendingCount - 1]) {
+                throw new IllegalArgumentException("userId " + userId + " is below an earlier ID");
+            } else if (pendingCount == pendingValues.length) {
+                pendingValues = Arrays.copyOf(pendingValues, pendingCount * 2);
+            }
+            pendingValues[pendingCount++] = value;
+            return this;
+        }
+
+        /** Adds the bits of the 1,024 {@code words}, which may all be zero. */
+        public Builder addChunk(long chunkIndex, long[] words) {
+            beginChunk(chunkIndex);
+            writeWords(words);
+            return this;
+        }
+
+        /** Adds the first {@code count} of {@code values}, which must be strictly ascending. */
+        public Builder addChunk(long chunkIndex, char[] values, int count) {
+            beginChunk(chunkIndex);
+            writeValues(values, count);
+            return this;
+        }
+
+        /** Adds the current chunk of {@code cursor}. */
+        public Builder addChunk(Cursor cursor) {
+            beginChunk(cursor.chunkIndex);
+            sink.writeBytes(cursor.bytes, cursor.blockOffset, cursor.position - cursor.blockOffset);
+            cardinality += cursor.cardinality;
+            return this;
+        }
+
+        /** Adds a chunk whose validated array or bitset is at the start of {@code payload}. */
+        void addEncodedChunk(long chunkIndex, int count, byte[] payload) {
+            beginChunk(chunkIndex);
+            writeHeader(count);
+            if (count < CHUNK_SIZE) {
+                sink.writeBytes(payload, 0, Math.min(count * Character.BYTES, BITSET_BYTES));
+            }
+        }
+
+        public long getCardinality() {
+            return cardinality + pendingCount;
+        }
+
+        /** Returns the encoded size so far, to within a block header. */
+        public int getByteCount() {
+            return sink.getSize() + Math.min(pendingCount * Character.BYTES, BITSET_BYTES);
+        }
+
+        public IdSet build() {
+            IdSet set = new IdSet(finishBlocks().toByteArray(), cardinality);
+            reset();
+            return set;
+        }
+
+        ByteSink finishBlocks() {
+            int count = pendingCount;
+            pendingCount = 0;
+            writeValues(pendingValues, count);
+            return sink;
+        }
+
+        void reset() {
+            sink.clear();
+            cardinality = 0;
+            pendingCount = 0;
+            lastChunkIndex = -1;
+        }
+
+        private void beginChunk(long chunkIndex) {
+            if (chunkIndex <= lastChunkIndex || chunkIndex > MAX_CHUNK_INDEX) {
+                throw new IllegalArgumentException("chunkIndex " + chunkIndex + " must be above " + lastChunkIndex
+                        + " and at most " + MAX_CHUNK_INDEX);
+            }
+            finishBlocks();
+            lastChunkIndex = chunkIndex;
+        }
+
+        private void writeValues(char[] values, int count) {
+            if (count > MAX_ARRAY_CARDINALITY) {
+                long[] words = new long[WORD_COUNT];
+                for (int index = 0; index < count; index++) {
+                    words[values[index] >>> 6] |= 1L << values[index];
+                }
+                writeWords(words);
+            } else if (count > 0) {
+                writeHeader(count);
+                for (int index = 0; index < count; index++) {
+                    sink.writeChar(values[index]);
+                }
+            }
+        }
+
+        private void writeWords(long[] words) {
+            int count = 0;
+            for (int index = 0; index < WORD_COUNT; index++) {
+                count += Long.bitCount(words[index]);
+            }
+            if (count == 0) {
+                return;
+            }
+            writeHeader(count);
+            if (count <= MAX_ARRAY_CARDINALITY) {
+                for (int index = 0; index < WORD_COUNT; index++) {
+                    for (long word = words[index]; word != 0; word &= word - 1) {
+                        sink.writeChar(index * Long.SIZE + Long.numberOfTrailingZeros(word));
+                    }
+                }
+            } else if (count < CHUNK_SIZE) {
+                for (int index = 0; index < WORD_COUNT; index++) {
+                    sink.writeLong(words[index]);
+                }
+            }
+        }
+
+        private void writeHeader(int count) {
+            sink.writeVarint(lastChunkIndex);
+            sink.writeVarint(count - 1L);
+            cardinality += count;
+        }
+    }
+}

@@ -1,0 +1,332 @@
+package io.orthant.bitmap.ids;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.orthant.bitmap.IdInterval;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, ordered list of updates.
+ *
+ * <p>The encoding is a version byte and the pair count, then for each update its kind, its UTF-8 tag name and its {@link
+ * IdSet} blocks, the last two prefixed by their length. Names are inline instead of in a table: a range's share of a
+ * scattered request rarely repeats a tag, and {@link #partition} can then copy bytes without renumbering.
+ */
+public final class UpdateBatch {
+    /** The ordinals are part of the encoding. */
+    public enum Kind {
+        /** Adds IDs to a tag and to the known users. Makes the tag known, even with no IDs. */
+        ADD,
+        /** Removes IDs from a tag. Never creates the tag. */
+        REMOVE,
+        /** Empties a tag and makes it known. Has no IDs. */
+        CLEAR,
+        /** Forgets a tag. Has no IDs. */
+        DROP,
+        /** Removes IDs from every tag and from the known users. Has no tag. */
+        DELETE_USERS,
+        /** Adds IDs to the known users only. Has no tag. */
+        ADD_KNOWN_USERS;
+
+        private boolean affectsEveryRange() {
+            return this == CLEAR || this == DROP;
+        }
+    }
+
+    /** The tag name of the kinds that have no tag. */
+    public static final String NO_TAG = "";
+
+    private static final byte VERSION = 1;
+    private static final int HEADER_BYTES = 1 + Long.BYTES;
+    private static final Kind[] KINDS = Kind.values();
+
+    private final byte[] bytes;
+
+    private UpdateBatch(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Wraps the result of {@link #getBytes()} without copying it, and checks only its version. */
+    public static UpdateBatch wrap(byte[] bytes) {
+        if (bytes.length < HEADER_BYTES || bytes[0] != VERSION) {
+            throw new IllegalArgumentException(
+                    "not an update batch of version " + VERSION + ": length=" + bytes.length);
+        }
+        return new UpdateBatch(bytes);
+    }
+
+    /** Returns the encoding, not a copy; the caller must not change it. */
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    /** Returns the sum of the cardinalities of all updates. */
+    public long getPairCount() {
+        return (long) ByteSink.LONGS.get(bytes, 1);
+    }
+
+    public boolean isEmpty() {
+        return bytes.length == HEADER_BYTES;
+    }
+
+    public Cursor openCursor() {
+        return new Cursor(bytes);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless all updates are complete and their chunks in {@code bounds}. */
+    public void checkStructure(IdInterval bounds) {
+        try {
+            for (Cursor cursor = openCursor(); cursor.next(); ) {
+                if (cursor.tagLength < 0 || cursor.end < cursor.idsOffset || cursor.end > bytes.length) {
+                    throw new IllegalArgumentException("invalid length in the update at offset " + cursor.offset);
+                }
+                cursor.getIds().checkBlocks(bounds);
+            }
+        } catch (IndexOutOfBoundsException e) {
+            throw new IllegalArgumentException("malformed update batch of " + bytes.length + " bytes", e);
+        }
+    }
+
+    /**
+     * Cuts the batch in one pass, keeping the order of its updates. {@code CLEAR} and {@code DROP} go to every part, and an
+     * {@code ADD} without IDs goes to the first.
+     *
+     * @param firstIds ascending multiples of 65,536: part {@code i} ends before {@code firstIds[i + 1]}, and the first
+     *     part also takes any ID below {@code firstIds[0]}
+     * @return one batch per element of {@code firstIds}, or null where no update applies
+     */
+    public @Nullable UpdateBatch[] partition(long[] firstIds) {
+        @Nullable UpdateBatch[] batches = new UpdateBatch[firstIds.length];
+        if (firstIds.length == 1) {
+            batches[0] = isEmpty() ? null : this;
+            return batches;
+        }
+        Partitioner partitioner = new Partitioner(firstIds, bytes.length);
+        for (Cursor cursor = openCursor(); cursor.next(); ) {
+            partitioner.distributeUpdate(cursor);
+        }
+        for (int index = 0; index < batches.length; index++) {
+            Builder builder = partitioner.builders[index];
+            batches[index] = builder == null ? null : builder.build();
+        }
+        return batches;
+    }
+
+    private static final class Partitioner {
+        private final long[] firstIds;
+        private final @Nullable Builder[] builders;
+        private final int initialCapacity;
+
+        Partitioner(long[] firstIds, int batchBytes) {
+            this.firstIds = firstIds;
+            this.builders = new Builder[firstIds.length];
+            this.initialCapacity = HEADER_BYTES + batchBytes / firstIds.length;
+        }
+
+        void distributeUpdate(Cursor update) {
+            IdSet.Cursor ids = update.getIds();
+            boolean hasChunk = ids.next();
+            if (!hasChunk) {
+                int partCount = update.kind.affectsEveryRange() ? firstIds.length : update.kind == Kind.ADD ? 1 : 0;
+                for (int index = 0; index < partCount; index++) {
+                    getBuilder(index).copyUpdate(update, 0, 0, 0);
+                }
+            }
+            while (hasChunk) {
+                int index = findPartIndex(ids.getBaseId());
+                long lastId = index + 1 < firstIds.length ? firstIds[index + 1] - 1 : Long.MAX_VALUE;
+                int offset = ids.getBlockOffset();
+                int end;
+                long pairCount = 0;
+                do {
+                    end = ids.getPosition();
+                    pairCount += ids.getCardinality();
+                    hasChunk = ids.next();
+                } while (hasChunk && ids.getBaseId() <= lastId);
+                getBuilder(index).copyUpdate(update, offset, end, pairCount);
+            }
+        }
+
+        /** A binary search whose only branch is the loop; scattered IDs would mispredict any other. */
+        private int findPartIndex(long userId) {
+            int base = 0;
+            for (int length = firstIds.length; length > 1; length -= length >>> 1) {
+                int half = length >>> 1;
+                base += half & (int) ~((userId - firstIds[base + half]) >> 63);
+            }
+            return base;
+        }
+
+        private Builder getBuilder(int index) {
+            Builder builder = builders[index];
+            if (builder == null) {
+                builder = new Builder(initialCapacity);
+                builders[index] = builder;
+            }
+            return builder;
+        }
+    }
+
+    /** Iterates over the updates in order. Only {@link #getTag()} allocates. */
+    public static final class Cursor {
+        private final byte[] bytes;
+        private final IdSet.Cursor ids = new IdSet.Cursor();
+        private Kind kind = Kind.ADD;
+        private int offset;
+        private int tagOffset;
+        private int tagLength;
+        private int idsOffset;
+        private int end = HEADER_BYTES;
+
+        private Cursor(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        /** Advances to the next update and returns whether there is one. */
+        public boolean next() {
+            if (end >= bytes.length) {
+                return false;
+            }
+            offset = end;
+            kind = KINDS[bytes[offset]];
+            tagLength = (int) ids.reset(bytes, offset + 1, bytes.length).readVarint();
+            tagOffset = ids.getPosition();
+            int idsLength =
+                    (int) ids.reset(bytes, tagOffset + tagLength, bytes.length).readVarint();
+            idsOffset = ids.getPosition();
+            end = idsOffset + idsLength;
+            return true;
+        }
+
+        public Kind getKind() {
+            return kind;
+        }
+
+        public String getTag() {
+            return new String(bytes, tagOffset, tagLength, UTF_8);
+        }
+
+        /** Returns the offset of the UTF-8 tag name in {@link UpdateBatch#getBytes()}. */
+        public int getTagOffset() {
+            return tagOffset;
+        }
+
+        public int getTagLength() {
+            return tagLength;
+        }
+
+        /** Returns the encoded size of the update's IDs. */
+        public int getIdByteCount() {
+            return end - idsOffset;
+        }
+
+        /** Returns a shared cursor, rewound to before the update's first chunk and valid until {@link #next()}. */
+        public IdSet.Cursor getIds() {
+            return ids.reset(bytes, idsOffset, end);
+        }
+    }
+
+    /** Appends updates in order. Tag names must already be normalized. {@link #build()} resets it for reuse. */
+    public static final class Builder {
+        private final ByteSink sink;
+        private IdSet.@Nullable Builder idBuilder;
+        private long pairCount;
+
+        public Builder() {
+            this(256);
+        }
+
+        public Builder(int capacityBytes) {
+            sink = new ByteSink(capacityBytes);
+            writeHeader();
+        }
+
+        /** Appends an update without IDs. */
+        public Builder append(Kind kind, String tag) {
+            return append(kind, tag, IdSet.EMPTY);
+        }
+
+        public Builder append(Kind kind, String tag, IdSet ids) {
+            writeKindAndTag(kind, tag.getBytes(UTF_8));
+            writeIds(ids.toBytes(), 0, ids.getByteCount(), ids.getCardinality());
+            return this;
+        }
+
+        /** Appends the first {@code count} of {@code userIds}, which may contain duplicates and are sorted in place. */
+        public Builder append(Kind kind, String tag, long[] userIds, int count) {
+            return append(kind, tag.getBytes(UTF_8), userIds, count);
+        }
+
+        /** Like {@link #append(Kind, String, long[], int)}, for a caller that has the name in UTF-8 already. */
+        public Builder append(Kind kind, byte[] utf8Tag, long[] userIds, int count) {
+            if (idBuilder == null) {
+                idBuilder = new IdSet.Builder();
+            }
+            Arrays.sort(userIds, 0, count);
+            idBuilder.reset();
+            for (int index = 0; index < count; index++) {
+                idBuilder.add(userIds[index]);
+            }
+            ByteSink blocks = idBuilder.finishBlocks();
+            writeKindAndTag(kind, utf8Tag);
+            writeIds(blocks.getArray(), 0, blocks.getSize(), idBuilder.getCardinality());
+            return this;
+        }
+
+        public Builder appendAll(UpdateBatch batch) {
+            sink.writeBytes(batch.bytes, HEADER_BYTES, batch.bytes.length - HEADER_BYTES);
+            pairCount += batch.getPairCount();
+            return this;
+        }
+
+        public int getByteCount() {
+            return sink.getSize();
+        }
+
+        /** Returns the number of pairs so far; an ID that one update repeats counts once. */
+        public long getPairCount() {
+            return pairCount;
+        }
+
+        public boolean isEmpty() {
+            return sink.getSize() == HEADER_BYTES;
+        }
+
+        public UpdateBatch build() {
+            byte[] bytes = sink.toByteArray();
+            ByteSink.LONGS.set(bytes, 1, pairCount);
+            sink.clear();
+            pairCount = 0;
+            writeHeader();
+            return new UpdateBatch(bytes);
+        }
+
+        private void copyUpdate(Cursor update, int idsOffset, int idsEnd, long idCount) {
+            if (idsOffset == update.idsOffset && idsEnd == update.end) {
+                sink.writeBytes(update.bytes, update.offset, update.end - update.offset);
+                pairCount += idCount;
+            } else {
+                sink.writeBytes(update.bytes, update.offset, update.tagOffset + update.tagLength - update.offset);
+                writeIds(update.bytes, idsOffset, idsEnd - idsOffset, idCount);
+            }
+        }
+
+        private void writeHeader() {
+            sink.writeByte(VERSION);
+            sink.writeLong(0);
+        }
+
+        private void writeKindAndTag(Kind kind, byte[] utf8Tag) {
+            sink.writeByte(kind.ordinal());
+            sink.writeVarint(utf8Tag.length);
+            sink.writeBytes(utf8Tag, 0, utf8Tag.length);
+        }
+
+        private void writeIds(byte[] blocks, int offset, int length, long idCount) {
+            sink.writeVarint(length);
+            sink.writeBytes(blocks, offset, length);
+            pairCount += idCount;
+        }
+    }
+}
