@@ -1,0 +1,52 @@
+package io.orthant.benchmarks.workload;
+
+/**
+ * The parameters of a data set. The tag of rank {@code r}, from 1 to {@code tagCount}, holds each user with probability
+ * {@code min(0.5, densityFactor / r)}, and with twice that in the newest 5% of the IDs.
+ *
+ * @param userCount rounded up to whole chunks
+ */
+public record Dataset(long seed, long userCount, int tagCount, double densityFactor) {
+    public static final int CHUNK_BITS = 16;
+    public static final int CHUNK_SIZE = 1 << CHUNK_BITS;
+    public static final int CHUNK_WORDS = CHUNK_SIZE / Long.SIZE;
+    public static final String TAG_PREFIX = "t";
+
+    /** A rank fits in 20 bits, so that the checker can pack an update into one long. */
+    public static final int MAX_TAG_COUNT = (1 << 20) - 1;
+
+    /** A query draws up to 20 distinct tags from the 100 densest. */
+    static final int MIN_TAG_COUNT = 100;
+
+    public Dataset {
+        if (userCount < 1 || tagCount < MIN_TAG_COUNT || tagCount > MAX_TAG_COUNT || !(densityFactor > 0)) {
+            throw new IllegalArgumentException(
+                    "expected userCount >= 1, tagCount in [%d, %d] and densityFactor > 0, but got %d, %d and %s"
+                            .formatted(MIN_TAG_COUNT, MAX_TAG_COUNT, userCount, tagCount, densityFactor));
+        }
+        userCount = Math.ceilDiv(userCount, CHUNK_SIZE) * CHUNK_SIZE;
+    }
+
+    public static String getTagName(int rank) {
+        return TAG_PREFIX + rank;
+    }
+
+    /** Returns whether the tag consists of ID intervals instead of independent users. */
+    public static boolean isClustered(int rank) {
+        return rank % 10 == 0;
+    }
+
+    public int getChunkCount() {
+        return Math.toIntExact(userCount >> CHUNK_BITS);
+    }
+
+    /** Returns the first chunk of the newest 5% of the IDs. */
+    public int getFirstHotChunk() {
+        return (int) (getChunkCount() * 0.95);
+    }
+
+    /** Returns the probability that the tag holds a user outside the newest 5% of the IDs. */
+    public double getDensity(int rank) {
+        return Math.min(0.5, densityFactor / rank);
+    }
+}
