@@ -1,0 +1,22 @@
+package io.orthant.server.security;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holder of a token.
+ *
+ * @param createdAt an ISO 8601 instant; null for the principals that no call created
+ */
+public record Principal(
+        String name, List<Role> roles, @Nullable String createdAt) {
+    /** Every caller of a node that runs without authentication. */
+    public static final Principal ANONYMOUS = new Principal("anonymous", List.of(Role.ADMIN), null);
+
+    /** The holder of the token from {@link SecurityDirectory}. */
+    static final Principal BOOTSTRAP = new Principal("bootstrap", List.of(Role.ADMIN), null);
+
+    public boolean hasRole(Role role) {
+        return role == Role.COUNT || roles.contains(role) || roles.contains(Role.ADMIN);
+    }
+}
