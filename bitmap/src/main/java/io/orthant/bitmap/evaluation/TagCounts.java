@@ -1,0 +1,13 @@
+package io.orthant.bitmap.evaluation;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a breakdown.
+ *
+ * @param tags in code point order, including those with a count of 0
+ * @param nextTag where the next page starts, or null if this is the last one
+ */
+public record TagCounts(
+        List<String> tags, long[] counts, @Nullable String nextTag) {}

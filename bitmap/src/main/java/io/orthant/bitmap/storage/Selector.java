@@ -1,0 +1,3 @@
+package io.orthant.bitmap.storage;
+
+public interface Selector {}
