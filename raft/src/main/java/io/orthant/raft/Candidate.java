@@ -1,0 +1,89 @@
+package io.orthant.raft;
+
+import io.orthant.raft.RaftMessage.VoteKind;
+import io.orthant.raft.RaftMessage.VoteRequest;
+import io.orthant.raft.RaftMessage.VoteResponse;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One attempt at a pre-vote or an election.
+ *
+ * <p>It succeeds with a majority of intact voters, or unanimously. A unanimous winner has the highest term and the newest
+ * log of all voters, so it holds every committed entry unless two of them lost it. That is how a group whose replicas
+ * are all recovering, such as one that was copied to new disks, gets a leader.
+ */
+final class Candidate implements Role {
+    private final RaftNode node;
+    private final VoteKind kind;
+    private final long ballot;
+    private final int timeoutTicks;
+    private final Map<Integer, VoteResponse> grants = new HashMap<>();
+    private int elapsedTicks;
+    private boolean isRequestDue = true;
+
+    Candidate(RaftNode node, VoteKind kind) {
+        this.node = node;
+        this.kind = kind;
+        ballot = node.drawNonce();
+        // Shorter than a follower's timeout, so that one split vote does not double the stall of writes.
+        timeoutTicks = node.drawTicks(6, RaftNode.ELECTION_TICKS);
+    }
+
+    @Override
+    public void tick() {
+        if (!isOwnVoteDurable()) {
+            return;
+        }
+        // Repeating the request reaches a right half that did not exist yet, and a voter whose timeout has now passed.
+        isRequestDue = true;
+        if (++elapsedTicks >= timeoutTicks) {
+            node.campaign();
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (!isRequestDue || !isOwnVoteDurable()) {
+            return;
+        }
+        isRequestDue = false;
+        RaftLog log = node.getLog();
+        long term = node.getTerm() + (kind == VoteKind.PRE_VOTE ? 1 : 0);
+        VoteRequest request = new VoteRequest(term, kind, ballot, log.getLastIndex(), log.getTerm(log.getLastIndex()));
+        for (Member voter : log.getLatestConfiguration().getVoters()) {
+            if (voter.replicaId() != node.getReplicaId() && !grants.containsKey(voter.replicaId())) {
+                node.send(voter.replicaId(), request);
+            }
+        }
+        handleResponse(node.getReplicaId(), node.createVoteResponse(ballot, true));
+    }
+
+    void handleResponse(int senderId, VoteResponse response) {
+        Configuration configuration = node.getLog().getLatestConfiguration();
+        if (response.ballot() != ballot || !response.isGranted() || !configuration.hasVoter(senderId)) {
+            return;
+        }
+        grants.put(senderId, response);
+        int voterCount = configuration.getVoterCount();
+        boolean isUnanimous = grants.size() == voterCount && countGrants(StateLoss.CERTAIN) < Math.min(2, voterCount);
+        if (!isUnanimous && countGrants(StateLoss.NONE) < configuration.getQuorumSize()) {
+            return;
+        }
+        if (kind == VoteKind.PRE_VOTE) {
+            node.becomeCandidate(VoteKind.VOTE);
+        } else {
+            node.becomeLeader(isUnanimous ? grants : Map.of());
+        }
+    }
+
+    private long countGrants(StateLoss stateLoss) {
+        return grants.values().stream()
+                .filter(grant -> grant.stateLoss() == stateLoss)
+                .count();
+    }
+
+    private boolean isOwnVoteDurable() {
+        return kind == VoteKind.PRE_VOTE || node.isVoteDurable();
+    }
+}

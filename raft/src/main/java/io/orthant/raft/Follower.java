@@ -1,0 +1,102 @@
+package io.orthant.raft;
+
+import io.orthant.raft.RaftMessage.Append;
+import io.orthant.raft.RaftMessage.AppendAccepted;
+import io.orthant.raft.RaftMessage.AppendRejected;
+import io.orthant.raft.RaftMessage.RecoveryGrant;
+import java.util.List;
+
+/** Copies the leader's log, and becomes a candidate when the leader is silent. */
+final class Follower implements Role {
+    private final RaftNode node;
+    private final RaftLog log;
+    private int leaderId;
+    private int silentTicks;
+    private int timeoutTicks;
+    /** The log equals that of this term's leader through this index. */
+    private long verifiedIndex;
+
+    private long round;
+    private boolean isResponseDue;
+    private long reportedIndex = -1;
+    private long reportedCommitIndex = -1;
+
+    Follower(RaftNode node) {
+        this.node = node;
+        log = node.getLog();
+        timeoutTicks = node.drawTicks(RaftNode.ELECTION_TICKS, RaftNode.ELECTION_TICKS + 10);
+    }
+
+    int getLeaderId() {
+        return leaderId;
+    }
+
+    boolean hasRecentLeader() {
+        return leaderId != 0 && silentTicks < RaftNode.ELECTION_TICKS;
+    }
+
+    /** Skips most of the election timeout; the leader's next message restores it. */
+    void suspectLeader() {
+        silentTicks = Math.max(silentTicks, timeoutTicks - node.drawTicks(2, 7));
+        leaderId = 0;
+    }
+
+    @Override
+    public void tick() {
+        if (++silentTicks >= timeoutTicks) {
+            leaderId = 0;
+            node.campaign();
+        }
+    }
+
+    void handleAppend(int senderId, Append append) {
+        leaderId = senderId;
+        silentTicks = 0;
+        round = Math.max(round, append.round());
+        long previousIndex = append.previousIndex();
+        if (previousIndex > node.getCommitIndex() && !log.hasEntry(previousIndex, append.previousTerm())) {
+            long hintIndex = previousIndex > log.getLastIndex() ? log.getLastIndex() : node.getCommitIndex();
+            node.send(senderId, new AppendRejected(node.getTerm(), previousIndex, hintIndex, node.getRecoveryNonce()));
+            return;
+        }
+        List<Entry> entries = append.entries();
+        for (int offset = 0; offset < entries.size(); offset++) {
+            long index = previousIndex + 1 + offset;
+            if (index > node.getCommitIndex()
+                    && !log.hasEntry(index, entries.get(offset).term())) {
+                node.replaceEntries(index, entries.subList(offset, entries.size()));
+                break;
+            }
+        }
+        verifiedIndex = Math.max(verifiedIndex, previousIndex + entries.size());
+        node.advanceCommit(Math.min(append.commitIndex(), verifiedIndex));
+        node.setRetainIndex(append.retainIndex());
+        isResponseDue |= append.isHeartbeat();
+        RecoveryGrant grant = append.grant();
+        if (grant != null && grant.nonce() == node.getRecoveryNonce() && node.getCommitIndex() >= grant.index()) {
+            node.finishRecovery(senderId);
+            isResponseDue = true;
+        }
+    }
+
+    @Override
+    public void flush() {
+        HardState durableState = node.getDurability().getDurableState();
+        // A crash before the term is durable would let an older leader overwrite the acknowledged entries.
+        if (leaderId == 0 || durableState.term() != node.getTerm()) {
+            return;
+        }
+        long matchIndex = Math.min(
+                Math.max(verifiedIndex, node.getCommitIndex()),
+                node.getDurability().getDurableIndex());
+        if (isResponseDue || matchIndex != reportedIndex || durableState.commitIndex() != reportedCommitIndex) {
+            isResponseDue = false;
+            reportedIndex = matchIndex;
+            reportedCommitIndex = durableState.commitIndex();
+            node.send(
+                    leaderId,
+                    new AppendAccepted(
+                            node.getTerm(), matchIndex, reportedCommitIndex, round, node.getRecoveryNonce()));
+        }
+    }
+}

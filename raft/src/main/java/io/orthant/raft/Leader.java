@@ -1,0 +1,343 @@
+package io.orthant.raft;
+
+import io.orthant.raft.RaftMessage.Append;
+import io.orthant.raft.RaftMessage.AppendAccepted;
+import io.orthant.raft.RaftMessage.AppendRejected;
+import io.orthant.raft.RaftMessage.RecoveryGrant;
+import io.orthant.raft.RaftMessage.TimeoutNow;
+import io.orthant.raft.RaftMessage.VoteResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Replicates the log, and derives the commit index and the acknowledged index from the members' responses. */
+public final class Leader implements Role {
+    /** Small enough that a catch-up does not delay other groups' messages on the shared connection. */
+    private static final long MAX_APPEND_BYTES = 1 << 20;
+    /** Covers the bandwidth-delay product of a follower's fsync at several hundred MB/s. */
+    private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+    /** A member that missed five heartbeats is treated as down. */
+    private static final int LIVE_TICKS = 5 * RaftNode.HEARTBEAT_TICKS;
+    /** Above the longest election timeout: stepping down earlier would not get the group a new leader sooner. */
+    private static final int CHECK_QUORUM_TICKS = 2 * RaftNode.ELECTION_TICKS;
+
+    private final RaftNode node;
+    private final RaftLog log;
+    private final long firstIndexOfTerm;
+    private final Map<Integer, Progress> progresses = new TreeMap<>();
+    private long acknowledgedIndex;
+    private long round;
+    private int elapsedTicks;
+    private int transfereeId;
+    private int transferTicks;
+    private boolean isTimeoutNowSent;
+    /** The commit index at the last two ticks; a member that has reached the older one is in sync. */
+    private long recentCommitIndex;
+
+    private long inSyncIndex;
+
+    Leader(RaftNode node, Map<Integer, VoteResponse> unanimousVotes) {
+        this.node = node;
+        log = node.getLog();
+        firstIndexOfTerm = log.getLastIndex() + 1;
+        recentCommitIndex = node.getCommitIndex();
+        inSyncIndex = recentCommitIndex;
+        updateMembers();
+        progresses.forEach((replicaId, progress) -> {
+            VoteResponse vote = unanimousVotes.get(replicaId);
+            if (vote != null) {
+                progress.recoveryNonce = vote.recoveryNonce();
+                progress.recoveryIndex = firstIndexOfTerm;
+            }
+        });
+        append(null, new byte[0]);
+    }
+
+    /** Returns the highest index for which a majority has fsynced a commit index. Only writes up to it are final. */
+    public long getAcknowledgedIndex() {
+        return acknowledgedIndex;
+    }
+
+    public boolean hasCommittedOwnTerm() {
+        return node.getCommitIndex() >= firstIndexOfTerm;
+    }
+
+    public boolean isTransferring() {
+        return transfereeId != 0;
+    }
+
+    /** Returns whether a new entry is likely to commit, so that a write can be refused instead of left in doubt. */
+    public boolean hasLiveQuorum() {
+        return hasQuorumWithin(LIVE_TICKS);
+    }
+
+    public boolean canChangeConfiguration() {
+        return hasCommittedOwnTerm() && acknowledgedIndex >= log.getLatestConfigurationIndex() && !isTransferring();
+    }
+
+    public boolean isLive(int replicaId) {
+        Progress progress = progresses.get(replicaId);
+        return progress == null ? replicaId == node.getReplicaId() : progress.silentTicks < LIVE_TICKS;
+    }
+
+    /** Returns whether the member is live, is not recovering, and has committed all but the last moment's entries. */
+    public boolean isInSync(int replicaId) {
+        Progress progress = progresses.get(replicaId);
+        if (progress == null) {
+            return replicaId == node.getReplicaId() && !node.isRecovering();
+        }
+        return isLive(replicaId)
+                && !progress.isProbing
+                && progress.recoveryNonce == 0
+                && progress.durableCommitIndex >= inSyncIndex;
+    }
+
+    public boolean hasCommitted(int replicaId, long index) {
+        Progress progress = progresses.get(replicaId);
+        return (progress == null ? node.getCommitIndex() : progress.durableCommitIndex) >= index;
+    }
+
+    public boolean needsSnapshot(int replicaId) {
+        Progress progress = progresses.get(replicaId);
+        return progress != null && progress.needsSnapshot && isLive(replicaId);
+    }
+
+    /** Appends an entry and returns its index. A {@code configuration} requires {@link #canChangeConfiguration}. */
+    public long append(@Nullable Configuration configuration, byte[] payload) {
+        if (configuration != null && !canChangeConfiguration()) {
+            throw new IllegalStateException("configuration change at index " + log.getLatestConfigurationIndex()
+                    + " is not acknowledged; acknowledgedIndex=" + acknowledgedIndex);
+        }
+        node.replaceEntries(log.getLastIndex() + 1, List.of(new Entry(node.getTerm(), configuration, payload)));
+        if (configuration != null) {
+            updateMembers();
+        }
+        return log.getLastIndex();
+    }
+
+    /** Starts a transfer to an in-sync voter. The caller appends nothing while {@link #isTransferring}. */
+    public void transferLeadership(int replicaId) {
+        if (!isTransferring()
+                && replicaId != node.getReplicaId()
+                && log.getLatestConfiguration().hasVoter(replicaId)
+                && isInSync(replicaId)) {
+            transfereeId = replicaId;
+            transferTicks = 0;
+            isTimeoutNowSent = false;
+        }
+    }
+
+    /** The member's node is up but has no such replica. */
+    public void handleMissingReplica(int replicaId) {
+        Progress progress = progresses.get(replicaId);
+        if (progress != null) {
+            progress.isProbing = true;
+            progress.matchIndex = 0;
+            progress.durableCommitIndex = 0;
+            progress.silentTicks = Progress.NEVER_RESPONDED;
+        }
+    }
+
+    @Override
+    public void tick() {
+        elapsedTicks++;
+        boolean isHeartbeatDue = elapsedTicks % RaftNode.HEARTBEAT_TICKS == 0;
+        for (Progress progress : progresses.values()) {
+            progress.silentTicks = Math.min(progress.silentTicks + 1, Progress.NEVER_RESPONDED);
+            progress.isHeartbeatDue |= isHeartbeatDue || progress.isProbing && elapsedTicks < LIVE_TICKS;
+        }
+        if (elapsedTicks % (2 * RaftNode.HEARTBEAT_TICKS) == 0) {
+            inSyncIndex = recentCommitIndex;
+            recentCommitIndex = node.getCommitIndex();
+        }
+        if (isTransferring() && ++transferTicks > LIVE_TICKS) {
+            transfereeId = 0;
+        }
+        if (!hasQuorumWithin(CHECK_QUORUM_TICKS)) {
+            node.becomeFollower(node.getTerm());
+        }
+    }
+
+    void handleAccepted(int senderId, AppendAccepted response) {
+        Progress progress = recordResponse(senderId, response.recoveryNonce());
+        if (progress == null) {
+            return;
+        }
+        progress.echoedRound = Math.max(progress.echoedRound, response.round());
+        progress.matchIndex = Math.max(progress.matchIndex, response.matchIndex());
+        progress.durableCommitIndex = Math.max(progress.durableCommitIndex, response.commitIndex());
+        if (progress.isProbing && response.matchIndex() >= progress.nextIndex - 1) {
+            progress.isProbing = false;
+            progress.needsSnapshot = false;
+        }
+        progress.nextIndex = Math.max(progress.nextIndex, progress.matchIndex + 1);
+        confirmRecoveries();
+    }
+
+    void handleRejected(int senderId, AppendRejected response) {
+        Progress progress = recordResponse(senderId, response.recoveryNonce());
+        if (progress == null
+                || (progress.isProbing
+                        ? response.rejectedIndex() != progress.nextIndex - 1
+                        : response.rejectedIndex() <= progress.matchIndex)) {
+            return;
+        }
+        if (response.rejectedIndex() <= log.getBaseIndex()) {
+            progress.isProbing = true;
+            progress.needsSnapshot = true;
+            progress.nextIndex = log.getBaseIndex() + 1;
+        } else {
+            progress.restartProbe(Math.max(response.hintIndex(), log.getBaseIndex()) + 1);
+        }
+    }
+
+    /** Recomputes the commit index and the acknowledged index. */
+    void advanceIndexes() {
+        Durability durability = node.getDurability();
+        long quorumIndex = getQuorumValue(durability.getDurableIndex(), progress -> progress.matchIndex);
+        if (quorumIndex >= firstIndexOfTerm) {
+            node.advanceCommit(quorumIndex);
+            if (node.isRecovering()) {
+                node.finishRecovery(node.getReplicaId());
+            }
+        }
+        long durableCommitIndex =
+                getQuorumValue(durability.getDurableState().commitIndex(), progress -> progress.durableCommitIndex);
+        acknowledgedIndex = Math.max(acknowledgedIndex, Math.min(node.getCommitIndex(), durableCommitIndex));
+    }
+
+    @Override
+    public void flush() {
+        long retainIndex = node.getCommitIndex();
+        for (Progress progress : progresses.values()) {
+            retainIndex = Math.min(retainIndex, progress.matchIndex);
+        }
+        node.setRetainIndex(retainIndex);
+        progresses.forEach(this::replicate);
+        // Waiting for the acknowledgement leaves no write of this term in doubt.
+        if (isTransferring()
+                && !isTimeoutNowSent
+                && acknowledgedIndex == log.getLastIndex()
+                && Objects.requireNonNull(progresses.get(transfereeId)).matchIndex == log.getLastIndex()) {
+            isTimeoutNowSent = true;
+            node.send(transfereeId, new TimeoutNow(node.getTerm()));
+        }
+    }
+
+    private void replicate(int replicaId, Progress progress) {
+        if (progress.nextIndex <= log.getBaseIndex()) {
+            progress.restartProbe(log.getBaseIndex() + 1);
+        }
+        boolean isStreaming = !progress.isProbing && progress.silentTicks < LIVE_TICKS;
+        while (isStreaming
+                && progress.nextIndex <= log.getLastIndex()
+                && log.getBytesBetween(progress.matchIndex, progress.nextIndex - 1) < MAX_IN_FLIGHT_BYTES) {
+            sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, MAX_APPEND_BYTES));
+        }
+        if (progress.isHeartbeatDue || (isStreaming && progress.sentCommitIndex < getSendableCommitIndex(progress))) {
+            sendAppend(replicaId, progress, List.of());
+        }
+    }
+
+    private long getSendableCommitIndex(Progress progress) {
+        return Math.min(node.getCommitIndex(), progress.nextIndex - 1);
+    }
+
+    private void sendAppend(int replicaId, Progress progress, List<Entry> entries) {
+        long previousIndex = progress.nextIndex - 1;
+        RecoveryGrant grant = progress.recoveryNonce != 0 && progress.isTrusted()
+                ? new RecoveryGrant(progress.recoveryNonce, progress.recoveryIndex)
+                : null;
+        node.send(
+                replicaId,
+                new Append(
+                        node.getTerm(),
+                        previousIndex,
+                        log.getTerm(previousIndex),
+                        entries,
+                        node.getCommitIndex(),
+                        node.getRetainIndex(),
+                        round,
+                        progress.isHeartbeatDue,
+                        grant));
+        progress.nextIndex += entries.size();
+        progress.sentCommitIndex = getSendableCommitIndex(progress);
+        progress.isHeartbeatDue = false;
+    }
+
+    private @Nullable Progress recordResponse(int senderId, long recoveryNonce) {
+        Progress progress = progresses.get(senderId);
+        if (progress == null) {
+            return null;
+        }
+        if (recoveryNonce == 0) {
+            progress.recoveryNonce = 0;
+            progress.unconfirmedRound = 0;
+        } else if (recoveryNonce != progress.recoveryNonce) {
+            progress.recoveryNonce = recoveryNonce;
+            progress.recoveryIndex = log.getLastIndex();
+            progress.unconfirmedRound = ++round;
+            progress.matchIndex = 0;
+            progress.durableCommitIndex = 0;
+            progress.isProbing = true;
+            progresses.values().forEach(member -> member.isHeartbeatDue = true);
+        }
+        progress.silentTicks = 0;
+        return progress;
+    }
+
+    /**
+     * A recovering member may have forgotten a higher term. If a majority without it still follows this leader after its
+     * recovery began, no such term has a leader, and this log holds everything that the member ever acknowledged.
+     */
+    private void confirmRecoveries() {
+        for (Progress progress : progresses.values()) {
+            if (!progress.isTrusted()
+                    && getQuorumValue(round, member -> member.echoedRound) >= progress.unconfirmedRound) {
+                progress.unconfirmedRound = 0;
+                progress.isHeartbeatDue = true;
+            }
+        }
+    }
+
+    private boolean hasQuorumWithin(int ticks) {
+        return elapsedTicks < ticks || getQuorumValue(1, progress -> progress.silentTicks < ticks ? 1 : 0) == 1;
+    }
+
+    /** Returns the highest value that a majority of the voters has reached; an untrusted voter has 0. */
+    private long getQuorumValue(long ownValue, ToLongFunction<Progress> getValue) {
+        Configuration configuration = log.getLatestConfiguration();
+        long[] values = new long[configuration.getVoterCount()];
+        int count = 0;
+        for (Member member : configuration.members()) {
+            if (member.isVoter()) {
+                Progress progress = progresses.get(member.replicaId());
+                values[count++] =
+                        progress == null ? ownValue : progress.isTrusted() ? getValue.applyAsLong(progress) : 0;
+            }
+        }
+        Arrays.sort(values);
+        return values[count - configuration.getQuorumSize()];
+    }
+
+    /**
+     * A removed voter is dropped at once. Were it sent its own removal, it would neither campaign nor vote for a member
+     * that lacks that entry, and one more failure would leave the group without a leader.
+     */
+    private void updateMembers() {
+        Configuration configuration = log.getLatestConfiguration();
+        if (!configuration.hasVoter(node.getReplicaId())) {
+            throw new IllegalStateException("leader " + node.getReplicaId() + " is not a voter of " + configuration);
+        }
+        progresses.keySet().removeIf(replicaId -> configuration.findMember(replicaId) == null);
+        for (Member member : configuration.members()) {
+            if (member.replicaId() != node.getReplicaId()) {
+                progresses.computeIfAbsent(member.replicaId(), _ -> new Progress(log.getLastIndex() + 1));
+            }
+        }
+    }
+}

@@ -1,0 +1,354 @@
+package io.orthant.raft;
+
+import io.orthant.raft.RaftMessage.Append;
+import io.orthant.raft.RaftMessage.AppendAccepted;
+import io.orthant.raft.RaftMessage.AppendRejected;
+import io.orthant.raft.RaftMessage.TimeoutNow;
+import io.orthant.raft.RaftMessage.VoteKind;
+import io.orthant.raft.RaftMessage.VoteRequest;
+import io.orthant.raft.RaftMessage.VoteResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a group. After any input ({@link #tick}, {@link #handleMessage}, {@link #finishWrite}, an append) the
+ * owner calls {@link #flush} and persists {@link #beginWrite}. It is not thread-safe.
+ *
+ * <pre>
+ * Follower           -> Candidate (pre-vote)  the leader is silent
+ * Follower           -> Candidate (transfer)  the leader sent TimeoutNow
+ * Candidate          -> Candidate (pre-vote)  the attempt timed out
+ * Candidate(pre-vote)-> Candidate (vote)      won; the term rises
+ * Candidate          -> Leader                won
+ * any                -> Follower              a higher term, this term's leader, a lost quorum or a state loss
+ * </pre>
+ */
+public final class RaftNode {
+    /** With ticks of 50 ms: a heartbeat every 100 ms, and an election after 700 to 1,200 ms of silence. */
+    static final int HEARTBEAT_TICKS = 2;
+
+    static final int ELECTION_TICKS = 14;
+
+    public interface Outbox {
+        void send(int recipientId, RaftMessage message);
+    }
+
+    private final int replicaId;
+    private final RaftLog log;
+    private final RandomGenerator random;
+    private final Outbox outbox;
+    private final Durability durability;
+    private Role role;
+    private long term;
+    private int votedFor;
+    private long commitIndex;
+    private long retainIndex;
+    private StateLoss stateLoss;
+    private long recoveredIndex;
+    private long recoveryNonce;
+    private boolean canCampaign = true;
+    /** A granted request whose response waits for the vote to become durable. */
+    private @Nullable VoteRequest grantedRequest;
+
+    /** Opens a replica whose {@code log} and {@code hardState} are durable. */
+    public RaftNode(int replicaId, RaftLog log, HardState hardState, RandomGenerator random, Outbox outbox) {
+        this.replicaId = replicaId;
+        this.log = log;
+        this.random = random;
+        this.outbox = outbox;
+        term = hardState.term();
+        votedFor = hardState.votedFor();
+        commitIndex = hardState.commitIndex();
+        stateLoss = hardState.stateLoss();
+        recoveredIndex = hardState.recoveredIndex();
+        recoveryNonce = recoveredIndex == HardState.RECOVERING ? drawNonce() : 0;
+        durability = new Durability(hardState, log.getLastIndex());
+        role = new Follower(this);
+    }
+
+    public int getReplicaId() {
+        return replicaId;
+    }
+
+    public RaftLog getLog() {
+        return log;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Returns the index through which every member is known to have the log. */
+    public long getRetainIndex() {
+        return retainIndex;
+    }
+
+    /** Returns the leader role, or null if this replica does not lead. Each term has its own instance. */
+    public @Nullable Leader getLeaderRole() {
+        return role instanceof Leader leader ? leader : null;
+    }
+
+    /** Returns the ID of the current leader, or 0 if it is unknown. */
+    public int getLeaderId() {
+        return switch (role) {
+            case Leader _ -> replicaId;
+            case Follower follower -> follower.getLeaderId();
+            case Candidate _ -> 0;
+        };
+    }
+
+    public boolean isRecovering() {
+        return recoveryNonce != 0;
+    }
+
+    /** Returns the evidence that this replica once processed {@code index} and has forgotten what followed from it. */
+    public StateLoss getStateLossAt(long index) {
+        return index <= recoveredIndex ? stateLoss : StateLoss.NONE;
+    }
+
+    /** A replica on a stalled disk should leave leadership to the others. */
+    public void setCanCampaign(boolean canCampaign) {
+        this.canCampaign = canCampaign;
+    }
+
+    public void tick() {
+        role.tick();
+    }
+
+    /** Starts a pre-vote if this replica is a voter that does not lead. */
+    public void campaign() {
+        if (!(role instanceof Leader) && canCampaign && isVoter()) {
+            role = new Candidate(this, VoteKind.PRE_VOTE);
+        }
+    }
+
+    /** Reports that the connection to the leader broke, which shortens the election timeout. */
+    public void suspectLeader() {
+        if (role instanceof Follower follower) {
+            follower.suspectLeader();
+        }
+    }
+
+    /** Excludes this replica from all quorums until it has caught up (I6). */
+    public void beginRecovery(StateLoss evidence) {
+        if (!isRecovering() || evidence.compareTo(stateLoss) > 0) {
+            stateLoss = evidence;
+        }
+        recoveredIndex = HardState.RECOVERING;
+        recoveryNonce = drawNonce();
+        becomeFollower(term);
+    }
+
+    /** Downgrades a certain state loss, so that a unanimous election can adopt the newest remaining log. */
+    public void acceptStateLoss() {
+        if (stateLoss == StateLoss.CERTAIN) {
+            stateLoss = StateLoss.SUSPECTED;
+        }
+    }
+
+    public void handleMessage(int senderId, RaftMessage message) {
+        if (message instanceof VoteRequest request) {
+            handleVoteRequest(senderId, request);
+            return;
+        }
+        observeTerm(message.term());
+        switch (message) {
+            case VoteResponse response
+            when role instanceof Candidate candidate -> candidate.handleResponse(senderId, response);
+            case Append append
+            when append.term() < term ->
+                send(senderId, new AppendRejected(term, append.previousIndex(), commitIndex, recoveryNonce));
+            case Append append -> {
+                if (!(role instanceof Follower)) {
+                    becomeFollower(term);
+                }
+                ((Follower) role).handleAppend(senderId, append);
+            }
+            case AppendAccepted response
+            when response.term() == term && role instanceof Leader leader -> leader.handleAccepted(senderId, response);
+            case AppendRejected response
+            when response.term() == term && role instanceof Leader leader -> leader.handleRejected(senderId, response);
+            case TimeoutNow timeout
+            when timeout.term() == term && canCampaign && isVoter() && !isRecovering() ->
+                becomeCandidate(VoteKind.TRANSFER);
+            default -> {}
+        }
+    }
+
+    /**
+     * Reports that the entry {@code (index, entryTerm)} is committed, as a replica in {@code senderTerm} knows. Returns
+     * whether this replica needs the snapshot at that entry. If it has the entry it keeps its log, whose later entries
+     * it may have acknowledged.
+     */
+    public boolean offerSnapshot(long senderTerm, long index, long entryTerm) {
+        observeTerm(senderTerm);
+        if (role instanceof Leader) {
+            return false;
+        }
+        if (log.hasEntry(index, entryTerm)) {
+            advanceCommit(index);
+        }
+        return index > commitIndex;
+    }
+
+    /** Replaces the log after {@link #offerSnapshot} returned true. The owner must persist the snapshot next. */
+    public void restoreSnapshot(long index, long entryTerm, Configuration configuration) {
+        durability.invalidateAfter(commitIndex);
+        log.reset(index, entryTerm, configuration);
+        commitIndex = index;
+        if (role instanceof Candidate) {
+            becomeFollower(term);
+        }
+    }
+
+    /** Advances the indexes and sends the messages that are due. */
+    public void flush() {
+        if (grantedRequest != null && isVoteDurable()) {
+            send(votedFor, createVoteResponse(grantedRequest.ballot(), true));
+            grantedRequest = null;
+        }
+        Role flushedRole;
+        do {
+            flushedRole = role;
+            if (role instanceof Leader leader) {
+                leader.advanceIndexes();
+            }
+            role.flush();
+        } while (role != flushedRole);
+    }
+
+    /** Returns the changes to persist, or null. The owner calls {@link #finishWrite} for each, in order. */
+    public @Nullable LogWrite beginWrite() {
+        return durability.isWritten(getHardState(), log.getLastIndex())
+                ? null
+                : beginFullWrite(durability.getWrittenIndex());
+    }
+
+    /** Like {@link #beginWrite}, but with all entries after {@code index}, to be stored with a checkpoint at it. */
+    public LogWrite beginFullWrite(long index) {
+        HardState hardState = getHardState();
+        durability.beginWrite(hardState, log.getLastIndex());
+        return new LogWrite(hardState, index + 1, log.getEntries(index + 1, Long.MAX_VALUE));
+    }
+
+    /** Reports that the oldest unfinished write has been fsynced. */
+    public void finishWrite() {
+        durability.finishWrite();
+    }
+
+    Durability getDurability() {
+        return durability;
+    }
+
+    long getRecoveryNonce() {
+        return recoveryNonce;
+    }
+
+    boolean isVoteDurable() {
+        HardState durableState = durability.getDurableState();
+        return durableState.term() == term && durableState.votedFor() == votedFor;
+    }
+
+    void setRetainIndex(long index) {
+        retainIndex = index;
+    }
+
+    void send(int recipientId, RaftMessage message) {
+        outbox.send(recipientId, message);
+    }
+
+    int drawTicks(int minimum, int bound) {
+        return random.nextInt(minimum, bound);
+    }
+
+    long drawNonce() {
+        return random.nextLong() | 1;
+    }
+
+    void advanceCommit(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    void replaceEntries(long firstIndex, List<Entry> entries) {
+        durability.invalidateAfter(firstIndex - 1);
+        log.replaceSuffix(firstIndex, entries);
+    }
+
+    void finishRecovery(int leaderId) {
+        recoveryNonce = 0;
+        recoveredIndex = commitIndex;
+        // The forgotten state may have held a vote in this term.
+        if (votedFor == 0) {
+            votedFor = leaderId;
+        }
+    }
+
+    VoteResponse createVoteResponse(long ballot, boolean isGranted) {
+        return new VoteResponse(term, ballot, isGranted, isRecovering() ? stateLoss : StateLoss.NONE, recoveryNonce);
+    }
+
+    void becomeFollower(long newTerm) {
+        if (newTerm > term) {
+            enterTerm(newTerm, 0);
+        }
+        role = new Follower(this);
+    }
+
+    void becomeCandidate(VoteKind kind) {
+        enterTerm(term + 1, replicaId);
+        role = new Candidate(this, kind);
+    }
+
+    void becomeLeader(Map<Integer, VoteResponse> unanimousVotes) {
+        role = new Leader(this, unanimousVotes);
+    }
+
+    private void enterTerm(long newTerm, int vote) {
+        term = newTerm;
+        votedFor = vote;
+        grantedRequest = null;
+    }
+
+    private void observeTerm(long otherTerm) {
+        if (otherTerm > term) {
+            becomeFollower(otherTerm);
+        }
+    }
+
+    /** Membership is not checked: a learner may have been promoted by an entry that it has not received yet. */
+    private void handleVoteRequest(int senderId, VoteRequest request) {
+        boolean hasLeader = role instanceof Leader || (role instanceof Follower follower && follower.hasRecentLeader());
+        if (hasLeader && request.kind() != VoteKind.TRANSFER) {
+            return;
+        }
+        long lastTerm = log.getTerm(log.getLastIndex());
+        boolean isUpToDate = request.lastTerm() > lastTerm
+                || (request.lastTerm() == lastTerm && request.lastIndex() >= log.getLastIndex());
+        if (request.kind() == VoteKind.PRE_VOTE) {
+            send(senderId, createVoteResponse(request.ballot(), isUpToDate && request.term() > term));
+            return;
+        }
+        observeTerm(request.term());
+        if (request.term() == term && isUpToDate && (votedFor == 0 || votedFor == senderId)) {
+            votedFor = senderId;
+            grantedRequest = request;
+            becomeFollower(term);
+        } else {
+            send(senderId, createVoteResponse(request.ballot(), false));
+        }
+    }
+
+    private boolean isVoter() {
+        return log.getLatestConfiguration().hasVoter(replicaId);
+    }
+
+    private HardState getHardState() {
+        return new HardState(term, votedFor, commitIndex, stateLoss, recoveredIndex);
+    }
+}

@@ -1,0 +1,10 @@
+package io.orthant.raft;
+
+/** The evidence that a replica has forgotten votes or entries. */
+public enum StateLoss {
+    NONE,
+    /** Its files are a copy, which may or may not be current. */
+    SUSPECTED,
+    /** Its disk was empty or damaged, or a peer has seen a later state of it. */
+    CERTAIN
+}
