@@ -1,0 +1,343 @@
+package io.orthant.server.simulated;
+
+import io.orthant.server.runtime.Disk;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory data directory that tracks which bytes and names are durable, and injects faults. As with the real
+ * disk, whatever exists when a process opens the directory becomes durable.
+ */
+public final class SimulatedDisk {
+    /** An injected I/O error. A node may stop because of it without failing the simulation. */
+    public static final class InjectedIoException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        InjectedIoException(String message) {
+            super(message);
+        }
+    }
+
+    /** A copy of the directory, for {@link #restoreImage}. */
+    public static final class Image {
+        private final TreeMap<String, Inode> files = new TreeMap<>();
+    }
+
+    private static final class Inode {
+        final long identity;
+        byte[] bytes = new byte[0];
+        int size;
+        int syncedSize;
+
+        Inode(long identity) {
+            this.identity = identity;
+        }
+
+        Inode copyAs(long newIdentity) {
+            Inode copy = new Inode(newIdentity);
+            copy.bytes = Arrays.copyOf(bytes, size);
+            copy.size = size;
+            copy.syncedSize = size;
+            return copy;
+        }
+    }
+
+    private final SplittableRandom random;
+    private final TreeMap<String, Inode> files = new TreeMap<>();
+    private final TreeMap<String, Inode> durableFiles = new TreeMap<>();
+    private long nextIdentity;
+    private long freeBytes = Long.MAX_VALUE / 2;
+    private long syncLatencyNanos = 300_000;
+    private boolean failsNextSync;
+    private int operationsUntilPowerLoss;
+    private long writtenBytes;
+    private long syncCount;
+
+    SimulatedDisk(SplittableRandom random) {
+        this.random = random;
+    }
+
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    public int getFileSize(String name) {
+        return files.get(name).size;
+    }
+
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    /** A write that exceeds the free bytes fails after a partial write. Deleting a file frees its bytes. */
+    public void setFreeBytes(long freeBytes) {
+        this.freeBytes = freeBytes;
+    }
+
+    /** Delays the {@code LOG} and {@code BACKGROUND} tasks that are submitted from now on. */
+    public void setSyncLatencyNanos(long syncLatencyNanos) {
+        this.syncLatencyNanos = syncLatencyNanos;
+    }
+
+    long getSyncLatencyNanos() {
+        return syncLatencyNanos;
+    }
+
+    /** Makes the next fsync fail and lose unsynced bytes of its file. */
+    public void failNextSync() {
+        failsNextSync = true;
+    }
+
+    /** Cuts the power just before the {@code operationCount}th modification or fsync from now, inside a task. */
+    public void cutPowerAfter(int operationCount) {
+        operationsUntilPowerLoss = operationCount;
+    }
+
+    /** Cancels pending faults and restores the free space and the latency. */
+    public void clearFaults() {
+        failsNextSync = false;
+        operationsUntilPowerLoss = 0;
+        freeBytes = Long.MAX_VALUE / 2;
+        syncLatencyNanos = 300_000;
+    }
+
+    public void deleteAllFiles() {
+        restoreImage(new Image(), false);
+    }
+
+    public void deleteFile(String name) {
+        files.remove(name);
+        durableFiles.remove(name);
+    }
+
+    public Image copyImage() {
+        Image image = new Image();
+        files.forEach((name, inode) -> image.files.put(name, inode.copyAs(inode.identity)));
+        return image;
+    }
+
+    /** A block-level snapshot keeps the identity of files; a file-level copy does not. */
+    public void restoreImage(Image image, boolean keepsFileIdentity) {
+        files.clear();
+        image.files.forEach(
+                (name, inode) -> files.put(name, inode.copyAs(keepsFileIdentity ? inode.identity : nextIdentity++)));
+        syncDirectory();
+    }
+
+    /** Flips one random bit of a nonempty file. Existing mappings keep the old content. */
+    public void flipBit(String name) {
+        Inode inode = files.get(name);
+        inode.bytes[random.nextInt(inode.size)] ^= (byte) (1 << random.nextInt(8));
+    }
+
+    /** Each unsynced creation or deletion survives or not, independently of the others. */
+    void loseUnsyncedWrites() {
+        operationsUntilPowerLoss = 0;
+        TreeSet<String> names = new TreeSet<>(files.keySet());
+        names.addAll(durableFiles.keySet());
+        for (String name : names) {
+            Inode survivor = (random.nextBoolean() ? files : durableFiles).get(name);
+            if (survivor == null) {
+                files.remove(name);
+            } else {
+                tearTail(survivor);
+                files.put(name, survivor);
+            }
+        }
+        syncDirectory();
+    }
+
+    /** Keeps none or a prefix of the unsynced bytes, sometimes with a zeroed hole, as pages reach a disk in any order. */
+    private void tearTail(Inode inode) {
+        if (inode.size > inode.syncedSize) {
+            inode.size = random.nextBoolean() ? inode.syncedSize : random.nextInt(inode.syncedSize, inode.size + 1);
+            if (inode.size > inode.syncedSize && random.nextBoolean()) {
+                int holeStart = random.nextInt(inode.syncedSize, inode.size);
+                Arrays.fill(inode.bytes, holeStart, random.nextInt(holeStart, inode.size) + 1, (byte) 0);
+            }
+            inode.syncedSize = inode.size;
+        }
+    }
+
+    private void syncDirectory() {
+        durableFiles.clear();
+        durableFiles.putAll(files);
+    }
+
+    Disk open(BooleanSupplier isProcessAlive, Runnable cutPower) {
+        files.values().forEach(inode -> inode.syncedSize = inode.size);
+        syncDirectory();
+        return new OpenDisk(isProcessAlive, cutPower);
+    }
+
+    private final class OpenDisk implements Disk {
+        private final BooleanSupplier isProcessAlive;
+        private final Runnable cutPower;
+
+        OpenDisk(BooleanSupplier isProcessAlive, Runnable cutPower) {
+            this.isProcessAlive = isProcessAlive;
+            this.cutPower = cutPower;
+        }
+
+        @Override
+        public List<String> listFiles(String prefix) {
+            return new ArrayList<>(
+                    files.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+        }
+
+        @Override
+        public OutputFile createFile(String name) throws IOException {
+            beginModification();
+            Inode inode = new Inode(nextIdentity++);
+            releaseFile(files.put(name, inode));
+            return new OpenFile(inode);
+        }
+
+        @Override
+        public MemorySegment mapFile(String name) throws IOException {
+            Inode inode = getInode(name);
+            MemorySegment mapping = Arena.ofAuto().allocate(inode.size, 64);
+            MemorySegment.copy(inode.bytes, 0, mapping, ValueLayout.JAVA_BYTE, 0, inode.size);
+            return mapping.asReadOnly();
+        }
+
+        @Override
+        public byte @Nullable [] readFile(String name) {
+            Inode inode = files.get(name);
+            return inode == null ? null : Arrays.copyOf(inode.bytes, inode.size);
+        }
+
+        @Override
+        public void replaceFile(String name, byte[] content) throws IOException {
+            String temporaryName = "." + name + ".tmp";
+            try (OutputFile file = createFile(temporaryName)) {
+                file.write(ByteBuffer.wrap(content));
+                file.sync();
+            }
+            renameFile(temporaryName, name);
+        }
+
+        @Override
+        public void renameFile(String name, String newName) throws IOException {
+            beginModification();
+            Inode inode = getInode(name);
+            files.remove(name);
+            releaseFile(files.put(newName, inode));
+            syncDirectory();
+            beginModification();
+        }
+
+        @Override
+        public void deleteFile(String name) throws IOException {
+            beginModification();
+            releaseFile(files.remove(name));
+        }
+
+        @Override
+        public String getFileIdentity(String name) throws IOException {
+            return "inode-" + getInode(name).identity;
+        }
+
+        @Override
+        public long getFreeBytes() {
+            return freeBytes;
+        }
+
+        private void releaseFile(@Nullable Inode inode) {
+            freeBytes += inode == null ? 0 : inode.size;
+        }
+
+        private Inode getInode(String name) throws IOException {
+            Inode inode = files.get(name);
+            if (inode == null) {
+                throw new NoSuchFileException(name);
+            }
+            return inode;
+        }
+
+        private void beginModification() throws IOException {
+            if (operationsUntilPowerLoss > 0 && --operationsUntilPowerLoss == 0) {
+                cutPower.run();
+            }
+            if (!isProcessAlive.getAsBoolean()) {
+                throw new InjectedIoException("the process has stopped");
+            }
+        }
+
+        private final class OpenFile implements OutputFile {
+            private final Inode inode;
+            private boolean isNameSynced;
+            private boolean isOpen = true;
+
+            OpenFile(Inode inode) {
+                this.inode = inode;
+            }
+
+            @Override
+            public int write(ByteBuffer source) throws IOException {
+                beginFileOperation();
+                int length = (int) Math.min(source.remaining(), freeBytes);
+                if (inode.size + length > inode.bytes.length) {
+                    inode.bytes = Arrays.copyOf(inode.bytes, Math.max(inode.size + length, 2 * inode.size));
+                }
+                source.get(inode.bytes, inode.size, length);
+                inode.size += length;
+                freeBytes -= length;
+                writtenBytes += length;
+                if (source.hasRemaining()) {
+                    throw new InjectedIoException("No space left on device");
+                }
+                return length;
+            }
+
+            @Override
+            public void sync() throws IOException {
+                beginFileOperation();
+                if (failsNextSync) {
+                    failsNextSync = false;
+                    tearTail(inode);
+                    throw new InjectedIoException("Input/output error");
+                }
+                syncCount++;
+                inode.syncedSize = inode.size;
+                if (!isNameSynced) {
+                    isNameSynced = true;
+                    syncDirectory();
+                }
+            }
+
+            @Override
+            public boolean isOpen() {
+                return isOpen;
+            }
+
+            @Override
+            public void close() {
+                isOpen = false;
+            }
+
+            private void beginFileOperation() throws IOException {
+                if (!isOpen) {
+                    throw new java.nio.channels.ClosedChannelException();
+                }
+                beginModification();
+            }
+        }
+    }
+}

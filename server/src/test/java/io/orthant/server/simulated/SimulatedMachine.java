@@ -1,0 +1,88 @@
+package io.orthant.server.simulated;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import org.jspecify.annotations.Nullable;
+
+/** A host: a disk and a wall clock, which outlive the node's processes. */
+public final class SimulatedMachine {
+    private static final long DEFAULT_HEAP_BYTES = 256L << 20;
+
+    private final Simulation simulation;
+    private final String nodeId;
+    private final SimulatedDisk disk;
+    private @Nullable SimulatedProcess process;
+    private long wallClockOffsetMillis = 1_800_000_000_000L;
+    private long maxWorkerDelayNanos = 500_000;
+
+    SimulatedMachine(Simulation simulation, String nodeId) {
+        this.simulation = simulation;
+        this.nodeId = nodeId;
+        disk = new SimulatedDisk(simulation.getRandom().split());
+    }
+
+    public String getNodeId() {
+        return nodeId;
+    }
+
+    public String getAddress() {
+        return nodeId + ":7701";
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns the running process, or null if it has stopped. */
+    public @Nullable SimulatedProcess findProcess() {
+        return process != null && process.isAlive() ? process : null;
+    }
+
+    public SimulatedProcess startProcess() {
+        return startProcess(DEFAULT_HEAP_BYTES, new SimpleMeterRegistry());
+    }
+
+    public SimulatedProcess startProcess(long heapBytes, MeterRegistry metrics) {
+        if (findProcess() != null) {
+            throw new IllegalStateException("node " + nodeId + " is already running");
+        }
+        simulation.trace(() -> nodeId + " starts");
+        process = new SimulatedProcess(simulation, this, heapBytes, metrics);
+        return process;
+    }
+
+    /** Like {@code kill -9}: unsynced writes survive, and peers see their connections close. */
+    public void killProcess() {
+        if (process != null && process.isAlive()) {
+            simulation.trace(() -> nodeId + " is killed");
+            process.stop();
+            simulation.getNetwork().closeConnections(this);
+        }
+    }
+
+    /** Stops the process without closing its connections, and loses or tears its unsynced writes. */
+    public void cutPower() {
+        simulation.trace(() -> nodeId + " loses power");
+        if (process != null) {
+            process.stop();
+        }
+        disk.loseUnsyncedWrites();
+    }
+
+    public void shiftWallClock(long deltaMillis) {
+        wallClockOffsetMillis += deltaMillis;
+    }
+
+    /** Sets the limit of the random time that a worker task waits; one task in 16 waits up to 20 times as long. */
+    public void setMaxWorkerDelayNanos(long maxWorkerDelayNanos) {
+        this.maxWorkerDelayNanos = maxWorkerDelayNanos;
+    }
+
+    long getMaxWorkerDelayNanos() {
+        return maxWorkerDelayNanos;
+    }
+
+    long getWallClockMillis() {
+        return wallClockOffsetMillis + simulation.getNanoTime() / 1_000_000;
+    }
+}

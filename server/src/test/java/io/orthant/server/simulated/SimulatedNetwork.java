@@ -1,0 +1,198 @@
+package io.orthant.server.simulated;
+
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.transport.Transport.Lane;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Carries encoded messages between machines. A connection keeps their order unless faults are set. */
+public final class SimulatedNetwork {
+    /** Decides the fate of each message as it is sent. */
+    public interface Interceptor {
+        long DROP = -1;
+
+        /** Returns an extra delay, which lets later messages overtake this one, or {@link #DROP}. */
+        long getExtraDelayNanos(String senderNodeId, String receiverNodeId, Record message);
+    }
+
+    /** Observes each message that is put on the network. */
+    public interface Observer {
+        void observeMessage(String senderNodeId, String receiverNodeId, Lane lane, Record message, int byteCount);
+    }
+
+    /** Probabilities per message. A duplicate or reordered message is late by up to {@code maxExtraDelayNanos}. */
+    public record Faults(double lossRate, double duplicationRate, double reorderRate, long maxExtraDelayNanos) {
+        public static final Faults NONE = new Faults(0, 0, 0, 1);
+    }
+
+    /** The traffic from one machine to another. */
+    private static final class Link {
+        final long[] lastArrivalTimeByLane = new long[Lane.values().length];
+        boolean isCut;
+        boolean isUsed;
+    }
+
+    private static final long MIN_LATENCY_NANOS = 50_000;
+
+    /** The time after which the real transport gives up on a silent connection. */
+    private static final long CUT_DETECTION_NANOS = 2_000_000_000L;
+
+    private final Simulation simulation;
+    private final RecordCodec codec;
+    private final SplittableRandom random;
+    private final Map<String, SimulatedMachine> machinesByNodeId = new HashMap<>();
+    private final Map<String, SimulatedMachine> machinesByAddress = new HashMap<>();
+    private final Map<String, Map<String, Link>> linksBySender = new HashMap<>();
+    private Faults faults = Faults.NONE;
+    private long maxLatencyNanos = 500_000;
+    private boolean requiresJoin;
+    private @Nullable Interceptor interceptor;
+    private @Nullable Observer observer;
+
+    SimulatedNetwork(Simulation simulation, RecordCodec codec) {
+        this.simulation = simulation;
+        this.codec = codec;
+        random = simulation.getRandom().split();
+    }
+
+    /**
+     * Makes later processes start like real ones, without addresses and with cluster ID 0. By default they know every
+     * address and share a cluster ID, which suits tests without placement.
+     */
+    public void requireJoin() {
+        requiresJoin = true;
+    }
+
+    public void setFaults(Faults faults) {
+        this.faults = faults;
+    }
+
+    public void setMaxLatencyNanos(long maxLatencyNanos) {
+        this.maxLatencyNanos = maxLatencyNanos;
+    }
+
+    public void setInterceptor(@Nullable Interceptor interceptor) {
+        this.interceptor = interceptor;
+    }
+
+    public void setObserver(@Nullable Observer observer) {
+        this.observer = observer;
+    }
+
+    /** Silently drops what {@code senderNodeId} sends to {@code receiverNodeId}; the other direction is unchanged. */
+    public void cutLink(String senderNodeId, String receiverNodeId) {
+        getLink(senderNodeId, receiverNodeId).isCut = true;
+    }
+
+    /** Cuts both directions between {@code nodeId} and every other machine. */
+    public void isolateNode(String nodeId) {
+        for (String otherNodeId : machinesByNodeId.keySet()) {
+            cutLink(nodeId, otherNodeId);
+            cutLink(otherNodeId, nodeId);
+        }
+    }
+
+    public void healLinks() {
+        linksBySender.values().forEach(links -> links.values().forEach(link -> link.isCut = false));
+    }
+
+    boolean requiresJoin() {
+        return requiresJoin;
+    }
+
+    void addMachine(SimulatedMachine machine) {
+        machinesByNodeId.put(machine.getNodeId(), machine);
+        machinesByAddress.put(machine.getAddress(), machine);
+    }
+
+    @Nullable
+    SimulatedMachine findMachine(String nodeId) {
+        return machinesByNodeId.get(nodeId);
+    }
+
+    @Nullable
+    SimulatedMachine findMachineAt(String address) {
+        return machinesByAddress.get(address);
+    }
+
+    void closeConnections(SimulatedMachine machine) {
+        linksBySender.getOrDefault(machine.getNodeId(), Map.of()).forEach((peerNodeId, link) -> {
+            SimulatedProcess peer = machinesByNodeId.get(peerNodeId).findProcess();
+            if (link.isUsed && !link.isCut && peer != null) {
+                reportDisconnect(peer, machine, drawLatency());
+            }
+            link.isUsed = false;
+        });
+    }
+
+    void sendMessage(SimulatedProcess sender, SimulatedMachine receiver, Lane lane, Record message) {
+        String senderNodeId = sender.getEnvironment().nodeId();
+        byte[] bytes = codec.encode(message);
+        if (observer != null) {
+            observer.observeMessage(senderNodeId, receiver.getNodeId(), lane, message, bytes.length);
+        }
+        Link link = getLink(senderNodeId, receiver.getNodeId());
+        long extraDelay =
+                interceptor == null ? 0 : interceptor.getExtraDelayNanos(senderNodeId, receiver.getNodeId(), message);
+        boolean isLost = link.isCut || extraDelay == Interceptor.DROP || random.nextDouble() < faults.lossRate();
+        simulation.trace(() -> senderNodeId + (isLost ? " -x " : " -> ") + receiver.getNodeId() + " " + message);
+        if (link.isCut && link.isUsed) {
+            link.isUsed = false;
+            reportDisconnect(sender, receiver, CUT_DETECTION_NANOS);
+        }
+        if (isLost) {
+            return;
+        }
+        link.isUsed = true;
+        long arrivalTime =
+                Math.max(link.lastArrivalTimeByLane[lane.ordinal()], simulation.getNanoTime() + drawLatency());
+        link.lastArrivalTimeByLane[lane.ordinal()] = arrivalTime;
+        if (random.nextDouble() < faults.reorderRate()) {
+            extraDelay += drawExtraDelay();
+        }
+        long clusterId = sender.getTransport().getClusterId();
+        Runnable delivery = () -> deliverMessage(sender, clusterId, receiver, bytes);
+        simulation.scheduleAt(arrivalTime + extraDelay, null, delivery);
+        if (random.nextDouble() < faults.duplicationRate()) {
+            simulation.scheduleAt(arrivalTime + drawExtraDelay(), null, delivery);
+        }
+    }
+
+    private void deliverMessage(SimulatedProcess sender, long clusterId, SimulatedMachine receiver, byte[] bytes) {
+        SimulatedProcess process = receiver.findProcess();
+        if (process == null) {
+            reportDisconnect(sender, receiver, drawLatency());
+        } else {
+            String senderNodeId = sender.getEnvironment().nodeId();
+            simulation.runNow(
+                    process,
+                    () -> process.getTransport()
+                            .receiveMessage(senderNodeId, clusterId, codec.decode(ByteBuffer.wrap(bytes))));
+        }
+    }
+
+    private void reportDisconnect(SimulatedProcess process, SimulatedMachine peer, long delayNanos) {
+        simulation.scheduleAt(
+                simulation.getNanoTime() + delayNanos,
+                process,
+                () -> process.getTransport().handleDisconnect(peer.getNodeId()));
+    }
+
+    private Link getLink(String senderNodeId, String receiverNodeId) {
+        return linksBySender
+                .computeIfAbsent(senderNodeId, _ -> new HashMap<>())
+                .computeIfAbsent(receiverNodeId, _ -> new Link());
+    }
+
+    private long drawLatency() {
+        return MIN_LATENCY_NANOS + random.nextLong(maxLatencyNanos);
+    }
+
+    /** Short delays are the most likely, since they reorder messages without causing timeouts. */
+    private long drawExtraDelay() {
+        return random.nextLong(1 + (faults.maxExtraDelayNanos() >> random.nextInt(10)));
+    }
+}

@@ -1,0 +1,163 @@
+package io.orthant.server.simulated;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.Workers;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+
+/** One run of a node, from start to crash: its event loop, workers, open disk and transport. */
+public final class SimulatedProcess {
+    /** A queued task waits up to this long, so that messages and timers can overtake it as on a real loop. */
+    private static final long MAX_LOOP_DELAY_NANOS = 20_000;
+
+    private final Simulation simulation;
+    private final SimulatedMachine machine;
+    private final SplittableRandom random;
+    private final Environment environment;
+    private final SimulatedTransport transport;
+    private final ArrayDeque<Simulation.Event> heldEvents = new ArrayDeque<>();
+    private long nanoTimeOffset;
+    private boolean isAlive = true;
+    private boolean isPaused;
+
+    SimulatedProcess(Simulation simulation, SimulatedMachine machine, long heapBytes, MeterRegistry metrics) {
+        this.simulation = simulation;
+        this.machine = machine;
+        random = simulation.getRandom().split();
+        // Like System.nanoTime, the clock has an arbitrary origin.
+        nanoTimeOffset = random.nextLong(1L << 50);
+        environment = new Environment(
+                machine.getNodeId(),
+                new Loop(),
+                new DelayedWorkers(),
+                machine.getDisk().open(this::isAlive, machine::cutPower),
+                random.split(),
+                metrics,
+                heapBytes,
+                this::handleFatalError);
+        transport = new SimulatedTransport(simulation.getNetwork(), machine, this);
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public SimulatedTransport getTransport() {
+        return transport;
+    }
+
+    public boolean isAlive() {
+        return isAlive;
+    }
+
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    /** Like {@code SIGSTOP}: timers, messages and worker tasks wait until {@link #resume}. */
+    public void pause() {
+        simulation.trace(() -> machine.getNodeId() + " pauses");
+        isPaused = true;
+    }
+
+    public void resume() {
+        simulation.trace(() -> machine.getNodeId() + " resumes");
+        isPaused = false;
+        while (!isPaused && !heldEvents.isEmpty()) {
+            runEvent(heldEvents.remove());
+        }
+    }
+
+    /** Moves the monotonic clock forward; timers keep their remaining delays. */
+    public void advanceClock(long deltaNanos) {
+        nanoTimeOffset += deltaNanos;
+    }
+
+    void stop() {
+        isAlive = false;
+        heldEvents.clear();
+    }
+
+    void runEvent(Simulation.Event event) {
+        if (!isAlive) {
+            return;
+        }
+        if (isPaused) {
+            heldEvents.add(event);
+            return;
+        }
+        try {
+            event.runTask();
+        } catch (RuntimeException | Error e) {
+            handleFatalError(e);
+        }
+    }
+
+    private void handleFatalError(Throwable error) {
+        if (!isAlive) {
+            return;
+        }
+        simulation.trace(() -> machine.getNodeId() + " halts: " + error);
+        machine.killProcess();
+        for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+            if (cause instanceof SimulatedDisk.InjectedIoException) {
+                return;
+            }
+        }
+        simulation.reportFailure("node " + machine.getNodeId() + " halted: " + error, error);
+    }
+
+    private final class Loop implements EventLoop {
+        private long lastTaskTime;
+
+        @Override
+        public long getNanoTime() {
+            return simulation.getNanoTime() + nanoTimeOffset;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return machine.getWallClockMillis();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            lastTaskTime = Math.max(lastTaskTime, simulation.getNanoTime() + random.nextLong(MAX_LOOP_DELAY_NANOS));
+            simulation.scheduleAt(lastTaskTime, SimulatedProcess.this, task);
+        }
+
+        @Override
+        public Timer schedule(long delayNanos, Runnable task) {
+            long time = simulation.getNanoTime() + Math.min(delayNanos, Long.MAX_VALUE / 2);
+            return simulation.scheduleAt(time, SimulatedProcess.this, task);
+        }
+    }
+
+    /** Runs each task atomically after a random delay. Only {@code LOG} tasks keep their order. */
+    private final class DelayedWorkers implements Workers {
+        private long lastLogTaskTime;
+
+        @Override
+        public void execute(Priority priority, Runnable task) {
+            long delay = random.nextLong(1 + machine.getMaxWorkerDelayNanos() * (random.nextInt(16) == 0 ? 20 : 1));
+            long time = simulation.getNanoTime();
+            long syncNanos = machine.getDisk().getSyncLatencyNanos();
+            switch (priority) {
+                case LOG -> {
+                    lastLogTaskTime = Math.max(lastLogTaskTime, time) + syncNanos + delay;
+                    time = lastLogTaskTime;
+                }
+                case BACKGROUND -> time += syncNanos + 4 * delay;
+                case INTERACTIVE, WRITE, BULK -> time += delay;
+            }
+            simulation.scheduleAt(time, SimulatedProcess.this, task);
+        }
+
+        @Override
+        public int getParallelism() {
+            return 2;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.orthant.server.simulated;
+
+import io.orthant.server.transport.MessageDispatcher;
+import io.orthant.server.transport.Transport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The end of the simulated network that one process uses. */
+public final class SimulatedTransport implements Transport {
+    /** How long sends fail after a disconnect, like the real transport's first reconnection delay. */
+    private static final long RECONNECT_DELAY_NANOS = 20_000_000;
+
+    private final SimulatedNetwork network;
+    private final SimulatedMachine machine;
+    private final SimulatedProcess process;
+    private final MessageDispatcher dispatcher = new MessageDispatcher();
+    private final Set<String> addressedNodeIds = new HashSet<>();
+    private final Map<String, Long> reconnectTimeByNodeId = new HashMap<>();
+    private long clusterId;
+
+    SimulatedTransport(SimulatedNetwork network, SimulatedMachine machine, SimulatedProcess process) {
+        this.network = network;
+        this.machine = machine;
+        this.process = process;
+        clusterId = network.requiresJoin() ? 0 : 1;
+    }
+
+    @Override
+    public boolean send(String nodeId, Lane lane, Record message) {
+        if (nodeId.equals(machine.getNodeId())) {
+            process.getEnvironment().loop().execute(() -> dispatcher.dispatchMessage(nodeId, message));
+            return true;
+        }
+        SimulatedMachine receiver = network.findMachine(nodeId);
+        Long reconnectTime = reconnectTimeByNodeId.get(nodeId);
+        if (receiver == null
+                || !process.isAlive()
+                || (network.requiresJoin() && !addressedNodeIds.contains(nodeId))
+                || (reconnectTime != null && process.getEnvironment().loop().getNanoTime() < reconnectTime)) {
+            return false;
+        }
+        network.sendMessage(process, receiver, lane, message);
+        return true;
+    }
+
+    @Override
+    public <M extends Record> void register(Class<M> messageType, Handler<M> handler) {
+        dispatcher.register(messageType, handler);
+    }
+
+    @Override
+    public void addDisconnectListener(Consumer<String> listener) {
+        dispatcher.addDisconnectListener(listener);
+    }
+
+    @Override
+    public void setAddress(String nodeId, String address) {
+        addressedNodeIds.add(nodeId);
+    }
+
+    @Override
+    public void sendToAddress(String address, Record message) {
+        SimulatedMachine receiver = network.findMachineAt(address);
+        if (receiver != null && process.isAlive()) {
+            network.sendMessage(process, receiver, Lane.INTERACTIVE, message);
+        }
+    }
+
+    @Override
+    public void setClusterId(long clusterId) {
+        this.clusterId = clusterId;
+    }
+
+    long getClusterId() {
+        return clusterId;
+    }
+
+    void receiveMessage(String senderNodeId, long senderClusterId, Record message) {
+        if (MessageDispatcher.isAdmissible(message, clusterId, senderClusterId)) {
+            addressedNodeIds.add(senderNodeId);
+            reconnectTimeByNodeId.remove(senderNodeId);
+            dispatcher.dispatchMessage(senderNodeId, message);
+        }
+    }
+
+    void handleDisconnect(String nodeId) {
+        reconnectTimeByNodeId.put(nodeId, process.getEnvironment().loop().getNanoTime() + RECONNECT_DELAY_NANOS);
+        dispatcher.reportDisconnect(nodeId);
+    }
+}

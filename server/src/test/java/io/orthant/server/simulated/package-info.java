@@ -1,0 +1,2 @@
+/** Deterministic, single-threaded substitutes for the clock, threads, disk and network. */
+package io.orthant.server.simulated;
