@@ -1,0 +1,42 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.server.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Producer IDs for requests that bring none. Each has one request in flight, so a range never takes a reordered request
+ * for a duplicate.
+ *
+ * <p>A producer is reused after a failure too. A delayed attempt of the failed request was reported as {@code unknown},
+ * so it may apply, and reuse only narrows where it can. The most recently released producer goes first, which keeps the
+ * number of IDs that the ranges store at the peak concurrency.
+ */
+final class ProducerPool {
+    /** A control character, which {@link WriteOptions} refuses in a client's producer ID. */
+    private static final char NAMESPACE = '\u0001';
+
+    /** A producer ID with the sequence of its current request. */
+    record Producer(String id, long sequence) {}
+
+    private final Deque<Producer> idleProducers = new ArrayDeque<>();
+    private final String prefix;
+    private int createdCount;
+
+    /** Sequences restart at each boot, so the prefix must be new; the clock is a second source beside the random bits. */
+    ProducerPool(Environment environment) {
+        prefix = NAMESPACE
+                + Long.toUnsignedString(environment.random().nextLong(), Character.MAX_RADIX)
+                + Long.toString(environment.loop().getWallClockMillis(), Character.MAX_RADIX)
+                + '-';
+    }
+
+    Producer acquireProducer() {
+        Producer idle = idleProducers.pollFirst();
+        return idle == null ? new Producer(prefix + createdCount++, 1) : new Producer(idle.id(), idle.sequence() + 1);
+    }
+
+    void releaseProducer(Producer producer) {
+        idleProducers.addFirst(producer);
+    }
+}

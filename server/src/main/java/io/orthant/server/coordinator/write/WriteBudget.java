@@ -1,0 +1,51 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.server.replica.Operation;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the memory of the requests that a node coordinates. Any thread may call it. */
+final class WriteBudget {
+    /** Operations above this size travel on the bulk lane and are never relayed; 5,000 pairs take about 100 KiB. */
+    static final int BULK_BYTES = 256 << 10;
+
+    /** Stands for the parts and attempts of a request, and so also bounds the number of requests. */
+    private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
+
+    /** A request occupies about twice its size, whole and in parts, so requests may fill a quarter of the heap. */
+    private static final int HEAP_DIVISOR = 8;
+
+    private final AtomicLong reservedBytes = new AtomicLong();
+    private final long limitBytes;
+
+    WriteBudget(long heapBytes) {
+        limitBytes = heapBytes / HEAP_DIVISOR;
+    }
+
+    static int getByteCount(Operation operation) {
+        return switch (operation) {
+            case Operation.Update update -> update.batch().length;
+            case Operation.SaveTag save -> save.expression().length();
+            case Operation.PutMetadata _ -> 0;
+        };
+    }
+
+    /** Bulk requests leave half of the budget to small ones. A request above the limit is admitted once load is low. */
+    boolean tryReserve(Operation operation) {
+        int byteCount = getByteCount(operation);
+        long charge = (long) byteCount + REQUEST_OVERHEAD_BYTES;
+        long before = reservedBytes.getAndAdd(charge);
+        if (before < limitBytes / 8 || before + charge <= (byteCount > BULK_BYTES ? limitBytes / 2 : limitBytes)) {
+            return true;
+        }
+        reservedBytes.addAndGet(-charge);
+        return false;
+    }
+
+    void release(Operation operation) {
+        reservedBytes.addAndGet(-((long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES));
+    }
+
+    long getReservedBytes() {
+        return reservedBytes.get();
+    }
+}

@@ -1,0 +1,142 @@
+package io.orthant.server.coordinator.write;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Write;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The entry point of all writes. Any thread may call it, except {@link #start()}. Futures complete on the event loop once
+ * every affected range has acknowledged, and fail with {@link OrthantException}. Tag names must be normalized.
+ */
+public final class WriteCoordinator {
+    /** A part becomes one message and one log entry, and this is their limit. */
+    public static final int MAX_BATCH_BYTES = 64 << 20;
+
+    private final Environment environment;
+    private final ClusterView view;
+    private final WriteBudget budget;
+    private final ProducerPool producers;
+    private final WriteDispatcher dispatcher;
+    private final WriteService service;
+    private final Counter pairCounter;
+
+    public WriteCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
+        this(environment, transport, replicas, view, RelaySelector.DEFAULT_MINIMUM_NODE_COUNT);
+    }
+
+    /** @param relayNodeCount the cluster size from which writes go through relays; tests lower it */
+    public WriteCoordinator(
+            Environment environment,
+            Transport transport,
+            LocalReplicas replicas,
+            ClusterView view,
+            int relayNodeCount) {
+        this.environment = environment;
+        this.view = view;
+        budget = new WriteBudget(environment.heapBytes());
+        producers = new ProducerPool(environment);
+        dispatcher = new WriteDispatcher(environment, transport, view, relayNodeCount);
+        service = new WriteService(environment, transport, replicas, dispatcher, budget);
+        pairCounter = Counter.builder("orthant.write.pairs")
+                .description("Pairs in acknowledged requests that entered at this node")
+                .register(environment.metrics());
+        Gauge.builder("orthant.write.pending.bytes", budget, WriteBudget::getReservedBytes)
+                .description("Bytes of the write requests that this node coordinates")
+                .register(environment.metrics());
+    }
+
+    /** Registers the message handlers. Only the event loop may call it. */
+    public void start() {
+        dispatcher.start();
+        service.start();
+    }
+
+    /** Applies the updates of {@code batch} in order, atomically within each range. */
+    public CompletableFuture<Void> update(UpdateBatch batch, WriteOptions options) {
+        return update(batch, IdInterval.ALL, options);
+    }
+
+    /**
+     * Applies {@code batch}, its {@code CLEAR} and {@code DROP} updates included, only inside {@code interval}, which must
+     * contain its IDs and start and end at bounds from {@link #listRangeFirstIds()}.
+     */
+    public CompletableFuture<Void> update(UpdateBatch batch, IdInterval interval, WriteOptions options) {
+        if (batch.getBytes().length > MAX_BATCH_BYTES) {
+            return CompletableFuture.failedFuture(new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the request encodes to " + batch.getBytes().length + " bytes; the limit is " + MAX_BATCH_BYTES));
+        }
+        long pairCount = batch.getPairCount();
+        return submit(new Operation.Update(batch.getBytes()), interval, options)
+                .thenAccept(_ -> pairCounter.increment((double) pairCount));
+    }
+
+    public CompletableFuture<Void> dropTag(String tag, WriteOptions options) {
+        return update(new UpdateBatch.Builder().append(Kind.DROP, tag).build(), options);
+    }
+
+    public CompletableFuture<Void> deleteUsers(IdSet userIds, WriteOptions options) {
+        return update(
+                new UpdateBatch.Builder()
+                        .append(Kind.DELETE_USERS, UpdateBatch.NO_TAG, userIds)
+                        .build(),
+                options);
+    }
+
+    /**
+     * Replaces the members of {@code tag} with the result of {@code expression} and returns their number. The expression
+     * must be valid; unknown tags read as empty.
+     */
+    public CompletableFuture<Long> saveTag(String tag, String expression, WriteOptions options) {
+        return submit(new Operation.SaveTag(tag, expression), IdInterval.ALL, options);
+    }
+
+    /** Returns the first ID of each known range, ascending. Ranges never merge, so these stay bounds for good. */
+    public CompletableFuture<long[]> listRangeFirstIds() {
+        return CompletableFuture.supplyAsync(
+                () -> view.isReady() ? WriteDispatcher.getFirstIds(view.getRoutes(IdInterval.ALL)) : new long[] {0},
+                environment.loop());
+    }
+
+    private CompletableFuture<Long> submit(Operation operation, IdInterval interval, WriteOptions options) {
+        if (!budget.tryReserve(operation)) {
+            return CompletableFuture.failedFuture(new OrthantException(
+                    ErrorCode.OVERLOADED,
+                    "node " + environment.nodeId() + " has " + budget.getReservedBytes()
+                            + " bytes of writes in flight; nothing was applied"));
+        }
+        CompletableFuture<Long> future = new CompletableFuture<>();
+        long deadlineNanos =
+                environment.loop().getNanoTime() + options.timeout().toNanos();
+        environment.loop().execute(() -> {
+            ProducerPool.Producer producer = options.producerId() == null
+                    ? producers.acquireProducer()
+                    : new ProducerPool.Producer(options.producerId(), options.sequence());
+            Write write = new Write(interval, producer.id(), producer.sequence(), operation);
+            dispatcher.submitWrite(write, 0, deadlineNanos, result -> {
+                budget.release(operation);
+                if (options.producerId() == null) {
+                    producers.releaseProducer(producer);
+                }
+                if (result.failures().isEmpty()) {
+                    future.complete(result.count());
+                } else {
+                    future.completeExceptionally(result.toException(options));
+                }
+            });
+        });
+        return future;
+    }
+}

@@ -1,0 +1,87 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Write;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The share of a request between two range bounds. An open part is in one of four states: in flight ({@link #attempt} is
+ * set), waiting for a leader, waiting for its retry timer, or being cut on a worker.
+ */
+final class WritePart {
+    static final int NO_SPAN = -1;
+
+    /** One transmission of a part. */
+    record Attempt(long id, WritePart part, String nodeId, boolean isRelayed, long sentNanos) {}
+
+    final WriteRequest request;
+    final IdInterval interval;
+    final Operation operation;
+
+    /** The span whose relay should coordinate this part, or {@link #NO_SPAN}. */
+    int spanIndex = NO_SPAN;
+
+    /** The attempt whose reply decides the next step. Earlier ones may still be acknowledged. */
+    @Nullable
+    Attempt attempt;
+
+    /** False once a follower has failed to relay this part, which must not bounce between the two nodes. */
+    boolean allowsFollowerRelay = true;
+
+    int unansweredAttemptCount;
+    int retryCount;
+    int probeRoundCount;
+
+    /** Whether an attempt of this part, or of a part that it was cut from, ended with an unknown outcome. */
+    boolean hasUnknownOutcome;
+
+    /** What to report if the deadline passes now. */
+    WriteResult.Cause cause = WriteResult.Cause.TIMEOUT;
+
+    WritePart(WriteRequest request, IdInterval interval, Operation operation, boolean hasUnknownOutcome) {
+        this.request = request;
+        this.interval = interval;
+        this.operation = operation;
+        this.hasUnknownOutcome = hasUnknownOutcome;
+    }
+
+    boolean isOpen() {
+        return request.isOpen(this);
+    }
+
+    boolean mayApply() {
+        return hasUnknownOutcome || unansweredAttemptCount > 0;
+    }
+
+    int getByteCount() {
+        return WriteBudget.getByteCount(operation);
+    }
+
+    Write toWrite() {
+        return new Write(interval, request.producerId, request.sequence, operation);
+    }
+
+    /** Returns the operation of each piece that starts at one of {@code firstIds}, or null for an unaffected piece. */
+    @Nullable
+    Operation[] cutOperation(long[] firstIds) {
+        @Nullable Operation[] pieces = new Operation[firstIds.length];
+        if (operation instanceof Operation.Update(byte[] bytes)) {
+            @Nullable UpdateBatch[] batches = UpdateBatch.wrap(bytes).partition(firstIds);
+            for (int index = 0; index < pieces.length; index++) {
+                UpdateBatch batch = batches[index];
+                pieces[index] = batch == null ? null : new Operation.Update(batch.getBytes());
+            }
+        } else {
+            Arrays.fill(pieces, operation);
+        }
+        return pieces;
+    }
+
+    IdInterval getPieceInterval(long[] firstIds, int index) {
+        return new IdInterval(
+                firstIds[index], index + 1 < firstIds.length ? firstIds[index + 1] - 1 : interval.lastId());
+    }
+}

@@ -1,0 +1,78 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.write.WriteResult.Cause;
+import io.orthant.server.coordinator.write.WriteResult.Failure;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Write;
+import io.orthant.server.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request in progress. Its open parts, acknowledged parts and failures always tile the IDs that it affects. */
+final class WriteRequest {
+    final String producerId;
+    final long sequence;
+
+    /** The number of relays that the request has reached; 0 on the node where it entered. */
+    final int hopCount;
+
+    final long deadlineNanos;
+    final List<Long> attemptIds = new ArrayList<>();
+    EventLoop.@Nullable Timer checkTimer;
+
+    private final Set<WritePart> openParts = new LinkedHashSet<>();
+    private final List<Failure> failures = new ArrayList<>();
+    private final Consumer<WriteResult> callback;
+    private long count;
+    private boolean hasAcknowledgedPart;
+
+    WriteRequest(Write write, int hopCount, long deadlineNanos, Consumer<WriteResult> callback) {
+        this.producerId = write.producerId();
+        this.sequence = write.sequence();
+        this.hopCount = hopCount;
+        this.deadlineNanos = deadlineNanos;
+        this.callback = callback;
+    }
+
+    WritePart addPart(IdInterval interval, Operation operation, boolean mayApply) {
+        WritePart part = new WritePart(this, interval, operation, mayApply);
+        openParts.add(part);
+        return part;
+    }
+
+    List<WritePart> copyOpenParts() {
+        return new ArrayList<>(openParts);
+    }
+
+    boolean hasOpenParts() {
+        return !openParts.isEmpty();
+    }
+
+    boolean isOpen(WritePart part) {
+        return openParts.contains(part);
+    }
+
+    void removePart(WritePart part) {
+        openParts.remove(part);
+    }
+
+    void recordAcknowledgement(long partCount) {
+        count += partCount;
+        hasAcknowledgedPart = true;
+    }
+
+    void recordFailure(WritePart part, Cause cause) {
+        failures.add(new Failure(part.interval, cause, part.mayApply()));
+    }
+
+    void reportResult() {
+        failures.sort(Comparator.comparingLong(failure -> failure.interval().firstId()));
+        callback.accept(new WriteResult(count, hasAcknowledgedPart, List.copyOf(failures)));
+    }
+}

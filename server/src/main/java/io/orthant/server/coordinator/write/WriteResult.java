@@ -1,0 +1,83 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The end state of a request. It is durable everywhere outside {@code failures}.
+ *
+ * @param count the sum of the counts of the acknowledged parts
+ * @param failures disjoint and ascending
+ */
+public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure> failures) {
+    /** Why a part was not acknowledged. */
+    public enum Cause {
+        /** The range has no leader. */
+        UNAVAILABLE,
+        /** The leader or the relay refused the part for lack of resources. */
+        BUSY,
+        TIMEOUT,
+        STALE_SEQUENCE
+    }
+
+    /** @param mayApply false only if every attempt was certainly not sent or was refused */
+    public record Failure(IdInterval interval, Cause cause, boolean mayApply) {}
+
+    /** Keeps {@code detail} readable; {@code failed_ranges} lists them all. */
+    private static final int MAX_DESCRIBED_FAILURES = 5;
+
+    static WriteResult ofRejection(IdInterval interval, Cause cause) {
+        return new WriteResult(0, false, List.of(new Failure(interval, cause, false)));
+    }
+
+    boolean hasCause(Cause cause) {
+        return failures.stream().anyMatch(failure -> failure.cause() == cause);
+    }
+
+    /** Returns whether backpressure alone stopped the request, before any of it could apply. */
+    boolean isOverloaded() {
+        return !hasAcknowledgedPart
+                && !failures.isEmpty()
+                && failures.stream().allMatch(failure -> failure.cause() == Cause.BUSY && !failure.mayApply());
+    }
+
+    /** Returns the API error of a result that has failures. */
+    OrthantException toException(WriteOptions options) {
+        if (hasCause(Cause.STALE_SEQUENCE)) {
+            return new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "sequence " + options.sequence() + " of producer_id "
+                            + TagNames.describe(String.valueOf(options.producerId()))
+                            + " is stale: a request with a higher sequence has already been applied");
+        }
+        if (isOverloaded()) {
+            return new OrthantException(
+                    ErrorCode.OVERLOADED, "the replicas are at their write limit; nothing was applied");
+        }
+        List<FailedRange> failedRanges = failures.stream()
+                .map(failure -> new FailedRange(
+                        failure.interval().firstId(),
+                        failure.interval().getToId(),
+                        failure.mayApply() ? FailedRange.Outcome.UNKNOWN : FailedRange.Outcome.REJECTED))
+                .toList();
+        String location = failures.stream()
+                        .limit(MAX_DESCRIBED_FAILURES)
+                        .map(failure -> failure.interval().toString())
+                        .collect(Collectors.joining(", "))
+                + (failures.size() > MAX_DESCRIBED_FAILURES ? ", ..." : "")
+                + "; the request is durable outside failed_ranges";
+        return hasCause(Cause.UNAVAILABLE)
+                ? new OrthantException(
+                        ErrorCode.RANGE_UNAVAILABLE, "no leader with a majority for IDs " + location, failedRanges)
+                : new OrthantException(
+                        ErrorCode.TIMEOUT,
+                        "no acknowledgement within timeout_ms="
+                                + options.timeout().toMillis() + " for IDs " + location,
+                        failedRanges);
+    }
+}

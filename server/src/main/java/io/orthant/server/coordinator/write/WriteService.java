@@ -1,0 +1,176 @@
+package io.orthant.server.coordinator.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.write.WriteMessages.LeaderProbe;
+import io.orthant.server.coordinator.write.WriteMessages.LeaderProbeReply;
+import io.orthant.server.coordinator.write.WriteMessages.Proposal;
+import io.orthant.server.coordinator.write.WriteMessages.Relay;
+import io.orthant.server.coordinator.write.WriteMessages.RelayReply;
+import io.orthant.server.coordinator.write.WriteMessages.ReplicaReply;
+import io.orthant.server.coordinator.write.WriteMessages.ReplicaReport;
+import io.orthant.server.coordinator.write.WriteMessages.Reply;
+import io.orthant.server.coordinator.write.WriteMessages.WriteFrame;
+import io.orthant.server.coordinator.write.WriteMessages.WriteReplies;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Outcome;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReplicaStatus;
+import io.orthant.server.replica.Write;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Transport;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving side: proposes parts to local replicas, relays them, and answers probes. Runs on the event loop. */
+final class WriteService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteService.class);
+
+    /** How long an acknowledgement waits for the rest of its frame: about two fsync rounds. */
+    private static final long REPLY_DELAY_NANOS = MILLISECONDS.toNanos(5);
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final LocalReplicas replicas;
+    private final WriteDispatcher dispatcher;
+    private final WriteBudget budget;
+    private final DuplicateFilter duplicates = new DuplicateFilter();
+
+    WriteService(
+            Environment environment,
+            Transport transport,
+            LocalReplicas replicas,
+            WriteDispatcher dispatcher,
+            WriteBudget budget) {
+        this.loop = environment.loop();
+        this.transport = transport;
+        this.replicas = replicas;
+        this.dispatcher = dispatcher;
+        this.budget = budget;
+    }
+
+    void start() {
+        transport.register(WriteFrame.class, this::handleFrame);
+        transport.register(
+                LeaderProbe.class,
+                (nodeId, probe) ->
+                        transport.send(nodeId, Lane.INTERACTIVE, new LeaderProbeReply(listReports(probe.intervals()))));
+    }
+
+    private void handleFrame(String senderNodeId, WriteFrame frame) {
+        if (!duplicates.admitFrame(frame.streamId(), frame.frameNumber())) {
+            return;
+        }
+        FrameReplies replies = new FrameReplies(senderNodeId, frame.proposals().size());
+        for (Proposal proposal : frame.proposals()) {
+            if (!isWellFormed(senderNodeId, proposal.write())) {
+                continue;
+            }
+            if (proposal.relay() == null) {
+                proposeWrite(proposal.attemptId(), proposal.write(), replies);
+            } else {
+                relayWrite(proposal.attemptId(), proposal.write(), proposal.relay(), replies);
+            }
+        }
+    }
+
+    /** A malformed entry in the log would stop every replica of its range, again at each restart. */
+    private static boolean isWellFormed(String senderNodeId, Write write) {
+        try {
+            if (write.interval().isEmpty()) {
+                throw new IllegalArgumentException("the interval is empty");
+            }
+            switch (write.operation()) {
+                case Operation.Update update -> UpdateBatch.wrap(update.batch()).checkStructure(write.interval());
+                case Operation.SaveTag _ -> {}
+                case Operation.PutMetadata _ -> throw new IllegalArgumentException("a data range has no metadata");
+            }
+            return true;
+        } catch (IllegalArgumentException e) {
+            LOGGER.error("Dropped a malformed write for {} from node {}", write.interval(), senderNodeId, e);
+            return false;
+        }
+    }
+
+    private void proposeWrite(long attemptId, Write write, FrameReplies replies) {
+        IdInterval interval = write.interval();
+        LocalReplica.WriteCallback callback = (outcome, count) -> {
+            boolean isMisrouted = outcome == Outcome.NOT_LEADER || outcome == Outcome.WRONG_RANGE;
+            List<ReplicaReport> reports = isMisrouted ? listReports(List.of(interval)) : List.of();
+            replies.addReply(new ReplicaReply(attemptId, outcome, count, reports));
+        };
+        LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
+        if (replica == null) {
+            callback.onOutcome(Outcome.WRONG_RANGE, 0);
+        } else {
+            replica.proposeWrite(write, callback);
+        }
+    }
+
+    private void relayWrite(long attemptId, Write write, Relay relay, FrameReplies replies) {
+        if (!budget.tryReserve(write.operation())) {
+            replies.addReply(
+                    new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)));
+            return;
+        }
+        dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), result -> {
+            budget.release(write.operation());
+            replies.addReply(new RelayReply(attemptId, result));
+        });
+    }
+
+    private List<ReplicaReport> listReports(List<IdInterval> intervals) {
+        List<ReplicaReport> reports = new ArrayList<>();
+        if (intervals.isEmpty()) {
+            return reports;
+        }
+        for (LocalReplica replica : replicas.getReplicas()) {
+            if (intervals.stream().anyMatch(replica.getDescriptor().interval()::overlaps)) {
+                ReplicaStatus status = replica.getStatus();
+                reports.add(new ReplicaReport(
+                        status.descriptor(), status.term(), status.leaderNodeId(), status.isRecovering()));
+            }
+        }
+        return reports;
+    }
+
+    /** Collects the replies to one frame, so that they usually return in one message. */
+    private final class FrameReplies {
+        private final String nodeId;
+        private List<Reply> unsentReplies = new ArrayList<>();
+        private int outstandingCount;
+        private EventLoop.@Nullable Timer timer;
+
+        FrameReplies(String nodeId, int proposalCount) {
+            this.nodeId = nodeId;
+            this.outstandingCount = proposalCount;
+        }
+
+        void addReply(Reply reply) {
+            unsentReplies.add(reply);
+            if (--outstandingCount == 0) {
+                if (timer != null) {
+                    timer.cancel();
+                }
+                sendReplies();
+            } else if (timer == null) {
+                timer = loop.schedule(REPLY_DELAY_NANOS, this::sendReplies);
+            }
+        }
+
+        private void sendReplies() {
+            timer = null;
+            transport.send(nodeId, Lane.REPLICATION, new WriteReplies(unsentReplies));
+            unsentReplies = new ArrayList<>();
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package io.orthant.server.ingest;
+
+import io.orthant.client.api.ImportFormat;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of an import.
+ *
+ * @param tag not normalized yet; required for formats that name no tags
+ * @param replaces whether the input replaces the members of {@code tag} instead of adding to them
+ * @param timeout limits the wait for each acknowledgement, not the whole import
+ */
+public record ImportOptions(ImportFormat format, @Nullable String tag, boolean replaces, Duration timeout) {}
