@@ -7,7 +7,7 @@ public enum ImportFormat {
     /** Rows with a header that names {@code user_id}, {@code tag} and optionally {@code op}. */
     CSV,
     /** One ID per line, for one tag. */
-    TEXT,
+    IDS,
     ROARING32,
     ROARING64,
     /** Many tags at once, as {@code BundleWriter} encodes them. */

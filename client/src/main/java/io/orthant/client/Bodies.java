@@ -1,0 +1,156 @@
+package io.orthant.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.Json;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.Update;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes request bodies and query strings, and decodes response bodies. */
+final class Bodies {
+    /** Counts and updates use only the streaming API, which loads in a fraction of the mapper's time. */
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    private Bodies() {}
+
+    /** Writes the fields of a JSON object. */
+    interface FieldWriter {
+        void writeFields(JsonGenerator json) throws IOException;
+    }
+
+    static byte[] encodeObject(Duration timeout, FieldWriter fields) {
+        ByteArrayBuilder bytes = new ByteArrayBuilder();
+        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+            json.writeStartObject();
+            fields.writeFields(json);
+            json.writeNumberField("timeout_ms", timeout.toMillis());
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, "cannot encode the request: " + e.getMessage(), e);
+        }
+        return bytes.toByteArray();
+    }
+
+    static byte[] encodeQuery(QueryOptions options, Duration timeout, FieldWriter fields) {
+        return encodeObject(timeout, json -> {
+            fields.writeFields(json);
+            if (options.fromId() != 0) {
+                json.writeNumberField("from_id", options.fromId());
+            }
+            if (options.toId() != null) {
+                json.writeNumberField("to_id", options.toId());
+            }
+            if (options.allowUnknownTags()) {
+                json.writeBooleanField("allow_unknown_tags", true);
+            }
+        });
+    }
+
+    static byte[] encodeExport(String expression, ExportFormat format, QueryOptions options, Duration timeout) {
+        return encodeQuery(options, timeout, json -> {
+            json.writeStringField("expression", expression);
+            json.writeStringField("format", format.getWireName());
+        });
+    }
+
+    static byte[] encodeUpdates(List<Update> updates, String producerId, long sequence, Duration timeout) {
+        return encodeObject(timeout, json -> {
+            json.writeStringField("producer_id", producerId);
+            json.writeNumberField("sequence", sequence);
+            json.writeArrayFieldStart("updates");
+            for (Update update : updates) {
+                json.writeStartObject();
+                json.writeStringField("op", update.op() == Update.Op.ADD ? "add" : "remove");
+                json.writeStringField("tag", update.tag());
+                writeUserIds(json, update.userIds());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
+    static void writeUserIds(JsonGenerator json, long[] userIds) throws IOException {
+        json.writeFieldName("user_ids");
+        json.writeArray(userIds, 0, userIds.length);
+    }
+
+    static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
+        json.writeFieldName(name);
+        json.writeArray(values.toArray(String[]::new), 0, values.size());
+    }
+
+    static byte[] encodeValue(Object value) {
+        try {
+            return Json.MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot encode a " + value.getClass() + " as JSON", e);
+        }
+    }
+
+    /** Builds a request target from a path and alternating parameter names and values. Null values are omitted. */
+    static String encodeTarget(String path, @Nullable Object... namesAndValues) {
+        StringBuilder target = new StringBuilder(path);
+        for (int index = 0; index < namesAndValues.length; index += 2) {
+            Object value = namesAndValues[index + 1];
+            if (value != null) {
+                target.append(target.length() == path.length() ? '?' : '&')
+                        .append(namesAndValues[index])
+                        .append('=')
+                        .append(URLEncoder.encode(value.toString(), StandardCharsets.UTF_8));
+            }
+        }
+        return target.toString();
+    }
+
+    static <T> T parse(byte[] body, Class<T> type) {
+        try {
+            return Json.MAPPER.readValue(body, type);
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.INTERNAL, "the response is not a " + type.getSimpleName(), e);
+        }
+    }
+
+    /** Parses {@code {"count": N}} without the mapper, and any other shape with it. */
+    static CountResponse parseCount(byte[] body) {
+        try (JsonParser json = FACTORY.createParser(body)) {
+            if (json.nextToken() == JsonToken.START_OBJECT
+                    && "count".equals(json.nextFieldName())
+                    && json.nextToken() == JsonToken.VALUE_NUMBER_INT) {
+                long count = json.getLongValue();
+                if (json.nextToken() == JsonToken.END_OBJECT) {
+                    return new CountResponse(count, null);
+                }
+            }
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.INTERNAL, "the response is not a count", e);
+        }
+        return parse(body, CountResponse.class);
+    }
+
+    static OrthantException parseError(URI url, int status, byte[] body) {
+        Exception cause = null;
+        try {
+            Problem problem = Json.MAPPER.readValue(body, Problem.class);
+            if (problem != null && problem.code() != null) {
+                return problem.toException();
+            }
+        } catch (IOException e) {
+            cause = e;
+        }
+        // The response is from a proxy or another service.
+        ErrorCode code = status >= 502 && status <= 504 ? ErrorCode.TRANSPORT : ErrorCode.INTERNAL;
+        return new OrthantException(code, url + ": HTTP status " + status + " without a problem document", cause);
+    }
+}

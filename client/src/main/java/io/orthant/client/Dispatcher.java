@@ -1,0 +1,175 @@
+package io.orthant.client;
+
+import io.orthant.client.api.NodesResponse;
+import java.net.URI;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs {@link Call}s and holds what they share: connections, node health, latency statistics and the timer. */
+final class Dispatcher implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
+
+    /** Each call may hold a connection. A node refuses work long before this many are in flight. */
+    private static final int MAX_CALLS_IN_FLIGHT = 4_096;
+
+    private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long DISCOVERY_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A suspected node is used again when it answers a probe within this time plus the client's usual hedge delay. */
+    private static final long PROBE_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final Request PROBE =
+            new Request("/readyz", Request.JSON, null, Duration.ofSeconds(1), RequestKind.COUNT);
+
+    private final ClientOptions options;
+    private final HttpTransport transport;
+    private final EndpointPool endpoints;
+    private final Map<RequestKind, HedgePolicy> policies = new EnumMap<>(RequestKind.class);
+    private final ScheduledThreadPoolExecutor timer;
+    private final AtomicInteger callCount = new AtomicInteger();
+    private final LongAdder hedgeCount = new LongAdder();
+    private final AtomicLong nextDiscoveryNanos = new AtomicLong(System.nanoTime());
+    private volatile CompletableFuture<?> discovery = CompletableFuture.completedFuture(null);
+    private volatile boolean isClosed;
+
+    Dispatcher(ClientOptions options) {
+        this.options = options;
+        transport = new HttpTransport(options);
+        endpoints = new EndpointPool(options.urls, this::probe);
+        for (RequestKind kind : RequestKind.values()) {
+            policies.put(kind, new HedgePolicy(kind));
+        }
+        timer = new ScheduledThreadPoolExecutor(1, task -> {
+            Thread thread = new Thread(task, "orthant-client-timer");
+            thread.setDaemon(true);
+            return thread;
+        });
+        timer.setRemoveOnCancelPolicy(true);
+        // The thread ends when idle. The executor is never shut down, so the timers of calls in flight still fire.
+        timer.setKeepAliveTime(1, TimeUnit.SECONDS);
+        timer.allowCoreThreadTimeOut(true);
+    }
+
+    CompletableFuture<byte[]> send(Request request) {
+        return send(request, List.of());
+    }
+
+    /** Sends a request, to the {@code preferred} endpoints first, and returns the body of the 200 response. */
+    CompletableFuture<byte[]> send(Request request, List<Endpoint> preferred) {
+        if (callCount.incrementAndGet() > MAX_CALLS_IN_FLIGHT) {
+            callCount.decrementAndGet();
+            return CompletableFuture.failedFuture(new OrthantException(
+                    ErrorCode.OVERLOADED, "this client already has " + MAX_CALLS_IN_FLIGHT + " requests in flight"));
+        }
+        CompletableFuture<byte[]> result = new Call(this, request, preferred).start();
+        result.whenComplete((body, failure) -> callCount.decrementAndGet());
+        refreshMembers();
+        return result;
+    }
+
+    /** Starts node discovery if it is due. The result completes normally when the latest discovery has ended. */
+    CompletableFuture<?> refreshMembers() {
+        long now = System.nanoTime();
+        long due = nextDiscoveryNanos.get();
+        if (options.isDiscovering
+                && now - due >= 0
+                && nextDiscoveryNanos.compareAndSet(due, now + DISCOVERY_INTERVAL_NANOS)) {
+            Request request = new Request("/v1/nodes", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
+            discovery = new Call(this, request, List.of())
+                    .start()
+                    .thenAcceptAsync(body -> endpoints.setMembers(parseMemberUrls(body)))
+                    .exceptionally(failure -> {
+                        LOGGER.debug("node discovery failed", failure);
+                        if (OrthantException.from(failure).getCode().isRetryable()) {
+                            nextDiscoveryNanos.set(System.nanoTime() + DISCOVERY_RETRY_NANOS);
+                        }
+                        return null;
+                    });
+        }
+        return discovery;
+    }
+
+    /** Waits for a result and throws its failure with the caller's stack trace. */
+    static <T> T await(Future<T> future) {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            OrthantException failure = OrthantException.from(e);
+            throw new OrthantException(failure.getCode(), failure.getDetail(), failure.getFailedRanges(), failure);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new OrthantException(ErrorCode.INTERNAL, "interrupted while waiting for a response", e);
+        }
+    }
+
+    HedgePolicy getPolicy(RequestKind kind) {
+        return Objects.requireNonNull(policies.get(kind));
+    }
+
+    EndpointPool getEndpoints() {
+        return endpoints;
+    }
+
+    HttpTransport getTransport() {
+        return transport;
+    }
+
+    Future<?> schedule(Runnable task, long delayNanos) {
+        return timer.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    void recordHedge() {
+        hedgeCount.increment();
+    }
+
+    long getHedgeCount() {
+        return hedgeCount.sum();
+    }
+
+    boolean isHedging() {
+        return options.isHedging;
+    }
+
+    boolean isRetrying() {
+        return options.isRetrying;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        transport.close();
+    }
+
+    private static List<URI> parseMemberUrls(byte[] body) {
+        return Bodies.parse(body, NodesResponse.class).nodes().stream()
+                .filter(node -> !node.httpUrl().isEmpty() && !node.state().equals("removed"))
+                .map(node -> ClientBuilder.parseUrl(node.httpUrl()))
+                .toList();
+    }
+
+    private void probe(Endpoint endpoint) {
+        long startNanos = System.nanoTime();
+        transport.send(endpoint.url, PROBE, PROBE.timeout()).thenRun(() -> {
+            if (System.nanoTime() - startNanos < getPolicy(RequestKind.COUNT).getDelayNanos() + PROBE_SLACK_NANOS) {
+                endpoint.clearSuspicion();
+            }
+        });
+    }
+}

@@ -1,0 +1,96 @@
+package io.orthant.client;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the node for each attempt: the configured URLs in turn, and discovered nodes when those fail. Thread-safe. */
+final class EndpointPool {
+    /** Hedges go to this many discovered nodes, so that their connections stay open in a cluster of any size. */
+    private static final int FALLBACK_SPREAD = 3;
+
+    private final List<Endpoint> configured;
+    private final Consumer<Endpoint> prober;
+    private final AtomicInteger turn;
+    private volatile List<Endpoint> discovered = List.of();
+
+    /** Calls {@code prober} with a suspected endpoint when its next health check is due. */
+    EndpointPool(List<URI> urls, Consumer<Endpoint> prober) {
+        this.prober = prober;
+        configured = urls.stream().map(Endpoint::new).toList();
+        turn = new AtomicInteger(new SplittableRandom().nextInt(urls.size()));
+    }
+
+    /** Returns an endpoint that is not in {@code excluded}, healthy if possible, or null if there is none. */
+    @Nullable
+    Endpoint choose(Collection<Endpoint> excluded) {
+        int index = turn.getAndIncrement() & Integer.MAX_VALUE;
+        List<Endpoint> others = discovered;
+        Endpoint chosen = scan(configured, index, excluded, true);
+        if (chosen == null) {
+            chosen = scan(others, index % FALLBACK_SPREAD, excluded, true);
+        }
+        if (chosen == null) {
+            chosen = scan(configured, index, excluded, false);
+        }
+        return chosen != null ? chosen : scan(others, index, excluded, false);
+    }
+
+    /** Returns a healthy endpoint from all known nodes in turn, to spread bulk transfers. */
+    @Nullable
+    Endpoint chooseAny() {
+        List<Endpoint> all = new ArrayList<>(configured);
+        all.addAll(discovered);
+        return scan(all, turn.getAndIncrement() & Integer.MAX_VALUE, List.of(), true);
+    }
+
+    /** Returns the known endpoints among {@code urls}, in that order. */
+    List<Endpoint> find(List<String> urls) {
+        return urls.stream()
+                .flatMap(url -> Stream.concat(configured.stream(), discovered.stream())
+                        .filter(endpoint -> endpoint.url.toString().equals(url)))
+                .toList();
+    }
+
+    synchronized void setMembers(List<URI> memberUrls) {
+        // A URL with another scheme could send the token in clear text.
+        Set<URI> remaining = new HashSet<>(memberUrls);
+        remaining.removeIf(url -> !url.getScheme().equals(configured.get(0).url.getScheme()));
+        configured.forEach(endpoint -> remaining.remove(endpoint.url));
+        List<Endpoint> members = new ArrayList<>();
+        for (Endpoint known : discovered) {
+            if (remaining.remove(known.url)) {
+                members.add(known);
+            }
+        }
+        List<Endpoint> added = remaining.stream().map(Endpoint::new).collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(added);
+        members.addAll(added);
+        discovered = List.copyOf(members);
+    }
+
+    private @Nullable Endpoint scan(
+            List<Endpoint> endpoints, int startIndex, Collection<Endpoint> excluded, boolean requiresHealthy) {
+        for (int offset = 0; offset < endpoints.size(); offset++) {
+            Endpoint endpoint = endpoints.get((startIndex % endpoints.size() + offset) % endpoints.size());
+            if (requiresHealthy && endpoint.isSuspected()) {
+                if (endpoint.tryStartProbe()) {
+                    prober.accept(endpoint);
+                }
+            } else if (!excluded.contains(endpoint)) {
+                return endpoint;
+            }
+        }
+        return null;
+    }
+}

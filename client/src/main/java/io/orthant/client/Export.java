@@ -1,0 +1,120 @@
+package io.orthant.client;
+
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.ExportPlan;
+import io.orthant.client.api.QueryOptions;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.roaringbitmap.longlong.LongIterator;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * An audience that is fetched range by range, in parallel and straight from the replicas. Each range contributes one
+ * version, and a range whose replica fails is fetched from another. Each method fetches the audience again.
+ */
+public final class Export {
+    /** Parts travel as bitmaps of about 128 KiB, so eight in flight keep the consuming thread busy. */
+    private static final int WINDOW_PARTS = 8;
+
+    /** The timeout limits a node's wait for the range. The transfer and retries after 429 get this multiple of it. */
+    private static final int TRANSFER_TIMEOUT_FACTOR = 12;
+
+    private final Dispatcher dispatcher;
+    private final String expression;
+    private final Duration timeout;
+    private final ExportPlan plan;
+
+    Export(Dispatcher dispatcher, String expression, Duration timeout, ExportPlan plan) {
+        this.dispatcher = dispatcher;
+        this.expression = expression;
+        this.timeout = timeout;
+        this.plan = plan;
+    }
+
+    /** Returns the size of the audience when the export was planned. Later updates can change the exported number. */
+    public long getPlannedCount() {
+        return plan.count();
+    }
+
+    /** Passes the IDs to {@code action} in ascending order, in bounded memory. */
+    public void forEach(LongConsumer action) {
+        for (Iterator<Roaring64NavigableMap> parts = new PartIterator(); parts.hasNext(); ) {
+            parts.next().forEach(action::accept);
+        }
+    }
+
+    /** Returns the whole audience, which takes at most about one bit per known user if IDs are dense. */
+    public Roaring64NavigableMap toBitmap() {
+        Roaring64NavigableMap audience = new Roaring64NavigableMap();
+        new PartIterator().forEachRemaining(audience::or);
+        return audience;
+    }
+
+    /**
+     * Writes the audience and returns the number of IDs. Text is streamed. The Roaring format starts with its
+     * directory, so that bitmap is collected first. After an exception, discard what was written.
+     */
+    public long writeTo(OutputStream output, ExportFormat format) throws IOException {
+        if (format == ExportFormat.ROARING64) {
+            Roaring64NavigableMap audience = toBitmap();
+            DataOutputStream data = new DataOutputStream(new BufferedOutputStream(output));
+            audience.serializePortable(data);
+            data.flush();
+            return audience.getLongCardinality();
+        }
+        IdLineWriter writer = new IdLineWriter(output);
+        long idCount = 0;
+        for (Iterator<Roaring64NavigableMap> parts = new PartIterator(); parts.hasNext(); ) {
+            for (LongIterator ids = parts.next().getLongIterator(); ids.hasNext(); idCount++) {
+                writer.write(ids.next());
+            }
+        }
+        writer.flush();
+        output.flush();
+        return idCount;
+    }
+
+    private CompletableFuture<byte[]> fetch(ExportPlan.Part part) {
+        // Planning has validated the tags against the whole cluster.
+        QueryOptions query = new QueryOptions(part.fromId(), part.toId(), true, timeout);
+        byte[] body = Bodies.encodeExport(expression, ExportFormat.ROARING64, query, timeout);
+        Request request = new Request(
+                "/v1/export", Request.JSON, body, timeout.multipliedBy(TRANSFER_TIMEOUT_FACTOR), RequestKind.SCAN);
+        return dispatcher.send(request, dispatcher.getEndpoints().find(part.urls()));
+    }
+
+    private final class PartIterator implements Iterator<Roaring64NavigableMap> {
+        private final Iterator<ExportPlan.Part> remaining = plan.parts().iterator();
+        private final Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
+
+        @Override
+        public boolean hasNext() {
+            return remaining.hasNext() || !window.isEmpty();
+        }
+
+        @Override
+        public Roaring64NavigableMap next() {
+            while (window.size() < WINDOW_PARTS && remaining.hasNext()) {
+                window.add(fetch(remaining.next()));
+            }
+            byte[] body = Dispatcher.await(window.remove());
+            Roaring64NavigableMap part = new Roaring64NavigableMap();
+            try {
+                part.deserializePortable(new DataInputStream(new ByteArrayInputStream(body)));
+            } catch (IOException e) {
+                throw new OrthantException(ErrorCode.INTERNAL, "the response is not a portable Roaring bitmap", e);
+            }
+            return part;
+        }
+    }
+}

@@ -1,0 +1,350 @@
+package io.orthant.client;
+
+import static io.orthant.client.Dispatcher.await;
+
+import io.orthant.client.api.BreakdownResponse;
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.CountsResponse;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.ExportPlan;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.NodeInfo;
+import io.orthant.client.api.NodesResponse;
+import io.orthant.client.api.OverlapResponse;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.RangeInfo;
+import io.orthant.client.api.RangesResponse;
+import io.orthant.client.api.TagSelection;
+import io.orthant.client.api.TagsResponse;
+import io.orthant.client.api.Update;
+import io.orthant.client.api.UpdateResponse;
+import io.orthant.client.api.UsersResponse;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to an Orthant cluster. Thread-safe; share one instance per process.
+ *
+ * <pre>{@code
+ * try (OrthantClient client = OrthantClient.connect("http://127.0.0.1:7700")) {
+ *     client.update(List.of(Update.add("sports", 1, 2, 3), Update.add("churned", 2)));
+ *     long count = client.count("sports AND NOT churned");
+ * }
+ * }</pre>
+ *
+ * <p>Every failure is an {@link OrthantException}. The futures of the {@code Async} methods complete on the client's
+ * threads, so their callbacks must not block.
+ */
+public final class OrthantClient implements AutoCloseable {
+    /** An update attempt ends after this time, and the next one goes through another node. */
+    private static final Duration MAX_UPDATE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClientOptions options;
+    private final Dispatcher dispatcher;
+    private final ImportSender importer;
+    private final ProducerIdPool producerIds = new ProducerIdPool();
+
+    OrthantClient(ClientOptions options) {
+        this.options = options;
+        dispatcher = new Dispatcher(options);
+        importer = new ImportSender(dispatcher, options.writeTimeout);
+    }
+
+    public static ClientBuilder builder() {
+        return new ClientBuilder();
+    }
+
+    /** Creates a client with the default settings. */
+    public static OrthantClient connect(String... urls) {
+        return builder().urls(urls).build();
+    }
+
+    /** Returns the exact number of users that match an expression. */
+    public long count(String expression) {
+        return count(expression, QueryOptions.DEFAULT).count();
+    }
+
+    public CountResponse count(String expression, QueryOptions query) {
+        return await(countAsync(expression, query));
+    }
+
+    public CompletableFuture<CountResponse> countAsync(String expression) {
+        return countAsync(expression, QueryOptions.DEFAULT);
+    }
+
+    public CompletableFuture<CountResponse> countAsync(String expression, QueryOptions query) {
+        return sendQuery("/v1/count", RequestKind.COUNT, query, json -> json.writeStringField("expression", expression))
+                .thenApply(Bodies::parseCount);
+    }
+
+    /** Counts several expressions on the same version of each range. */
+    public CountsResponse countAll(List<String> expressions, QueryOptions query) {
+        return await(countAllAsync(expressions, query));
+    }
+
+    public CompletableFuture<CountsResponse> countAllAsync(List<String> expressions, QueryOptions query) {
+        return scan(
+                "/v1/counts",
+                query,
+                CountsResponse.class,
+                json -> Bodies.writeStrings(json, "expressions", expressions));
+    }
+
+    /** Counts the pairwise intersections of expressions. */
+    public OverlapResponse getOverlap(List<String> expressions, QueryOptions query) {
+        return await(getOverlapAsync(expressions, query));
+    }
+
+    public CompletableFuture<OverlapResponse> getOverlapAsync(List<String> expressions, QueryOptions query) {
+        return scan(
+                "/v1/overlap",
+                query,
+                OverlapResponse.class,
+                json -> Bodies.writeStrings(json, "expressions", expressions));
+    }
+
+    /** Counts an audience's users in each selected tag. */
+    public BreakdownResponse getBreakdown(String expression, TagSelection selection, QueryOptions query) {
+        return await(getBreakdownAsync(expression, selection, query));
+    }
+
+    public CompletableFuture<BreakdownResponse> getBreakdownAsync(
+            String expression, TagSelection selection, QueryOptions query) {
+        return scan("/v1/breakdown", query, BreakdownResponse.class, json -> {
+            json.writeStringField("expression", expression);
+            if (selection.prefix() != null) {
+                json.writeStringField("prefix", selection.prefix());
+            }
+            if (selection.tags() != null) {
+                Bodies.writeStrings(json, "tags", selection.tags());
+            }
+            if (selection.top() != null) {
+                json.writeNumberField("top", selection.top());
+            }
+        });
+    }
+
+    /** Returns one page of matching user IDs. The next page starts at {@link UsersResponse#nextId}. */
+    public UsersResponse listUsers(String expression, int limit, QueryOptions query) {
+        return await(listUsersAsync(expression, limit, query));
+    }
+
+    public CompletableFuture<UsersResponse> listUsersAsync(String expression, int limit, QueryOptions query) {
+        return scan("/v1/users", query, UsersResponse.class, json -> {
+            json.writeStringField("expression", expression);
+            json.writeNumberField("limit", limit);
+        });
+    }
+
+    /** Validates an expression and prepares a parallel export of its users. */
+    public Export export(String expression, QueryOptions query) {
+        ExportPlan plan = await(scan(
+                "/v1/export/plan", query, ExportPlan.class, json -> json.writeStringField("expression", expression)));
+        await(dispatcher.refreshMembers());
+        return new Export(dispatcher, expression, getTimeout(query), plan);
+    }
+
+    /**
+     * Streams an export through one node, without retries. Reading throws if the stream fails midway. {@link #export} is
+     * faster and survives the failure of a node.
+     */
+    public InputStream openExportStream(String expression, ExportFormat format, QueryOptions query) {
+        byte[] body = Bodies.encodeExport(expression, format, query, getTimeout(query));
+        Endpoint endpoint = Objects.requireNonNull(dispatcher.getEndpoints().choose(List.of()));
+        return dispatcher
+                .getTransport()
+                .download(
+                        endpoint.url,
+                        new Request(
+                                "/v1/export",
+                                Request.JSON,
+                                body,
+                                getTimeout(query).plus(options.writeTimeout),
+                                RequestKind.SCAN));
+    }
+
+    /** Returns one page of the tags that start with {@code prefix}, from {@code fromTag} on. */
+    public TagsResponse listTags(String prefix, @Nullable String fromTag, int limit) {
+        return await(listTagsAsync(prefix, fromTag, limit));
+    }
+
+    public CompletableFuture<TagsResponse> listTagsAsync(String prefix, @Nullable String fromTag, int limit) {
+        String target = Bodies.encodeTarget(
+                "/v1/tags",
+                "prefix",
+                prefix.isEmpty() ? null : prefix,
+                "from_tag",
+                fromTag,
+                "limit",
+                limit,
+                "timeout_ms",
+                options.queryTimeout.toMillis());
+        return getAsync(target, TagsResponse.class);
+    }
+
+    /**
+     * Applies updates in order and returns the number of pairs once all are durable. Retries through any node until the
+     * write timeout; each part takes effect at most once. For a stream of updates, use {@link #createProducer()}.
+     */
+    public long update(List<Update> updates) {
+        return await(updateAsync(updates));
+    }
+
+    /** As {@link #update}. Concurrent calls have no defined order. */
+    public CompletableFuture<Long> updateAsync(List<Update> updates) {
+        ProducerIdPool.Lease lease = producerIds.acquire();
+        return updateAsync(updates, lease.producerId(), lease.sequence())
+                .whenComplete((count, failure) -> producerIds.release(lease))
+                .copy(); // Cancelling the copy does not skip the release.
+    }
+
+    /** As {@link #update}, for a caller that keeps its own producer ID and sequence, for example across restarts. */
+    public CompletableFuture<Long> updateAsync(List<Update> updates, String producerId, long sequence) {
+        Duration attemptTimeout = Collections.min(List.of(options.writeTimeout, MAX_UPDATE_ATTEMPT_TIMEOUT));
+        byte[] body = Bodies.encodeUpdates(updates, producerId, sequence, attemptTimeout);
+        return dispatcher
+                .send(new Request("/v1/updates", Request.JSON, body, options.writeTimeout, RequestKind.UPDATE))
+                .thenApply(
+                        response -> Bodies.parse(response, UpdateResponse.class).updateCount());
+    }
+
+    public Producer createProducer() {
+        return createProducer(Producer.DEFAULT_LANE_COUNT, Producer.DEFAULT_MAX_BATCH_PAIRS);
+    }
+
+    /** Creates a producer with up to {@code laneCount} requests in flight, and as many batches waiting. */
+    public Producer createProducer(int laneCount, int maxBatchPairs) {
+        return new Producer(this::updateAsync, laneCount, maxBatchPairs);
+    }
+
+    /**
+     * Imports a body and returns the number of pairs. After an error with a retryable code the import may be partial,
+     * and repeating it finishes it.
+     *
+     * @param tag the target of a Roaring bitmap or an ID list; otherwise null
+     * @param replace whether the body replaces the tag's members instead of adding to them
+     */
+    public long importData(ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
+        return await(importDataAsync(format, tag, replace, body));
+    }
+
+    public CompletableFuture<Long> importDataAsync(
+            ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
+        return importer.importBytes(format, tag, replace, body);
+    }
+
+    /** Imports a stream of any length in bounded memory. Does not close {@code body}. */
+    public long importData(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) {
+        return importer.importStream(format, tag, replace, body);
+    }
+
+    /** Stores an audience as a tag and returns its size. */
+    public long saveTag(String tag, String expression) {
+        return saveTag(tag, expression, false);
+    }
+
+    public long saveTag(String tag, String expression, boolean allowUnknownTags) {
+        return await(saveTagAsync(tag, expression, allowUnknownTags));
+    }
+
+    public CompletableFuture<Long> saveTagAsync(String tag, String expression, boolean allowUnknownTags) {
+        return sendWrite("/v1/tags/save", json -> {
+                    json.writeStringField("tag", tag);
+                    json.writeStringField("expression", expression);
+                    json.writeBooleanField("allow_unknown_tags", allowUnknownTags);
+                })
+                .thenApply(body -> Bodies.parseCount(body).count());
+    }
+
+    public void dropTag(String tag) {
+        await(dropTagAsync(tag));
+    }
+
+    public CompletableFuture<Void> dropTagAsync(String tag) {
+        return sendWrite("/v1/tags/drop", json -> json.writeStringField("tag", tag))
+                .thenAccept(body -> {});
+    }
+
+    /** Removes users from every tag and from {@code ALL}. */
+    public void deleteUsers(long... userIds) {
+        await(deleteUsersAsync(userIds));
+    }
+
+    public CompletableFuture<Void> deleteUsersAsync(long... userIds) {
+        return sendWrite("/v1/users/delete", json -> Bodies.writeUserIds(json, userIds))
+                .thenAccept(body -> {});
+    }
+
+    public List<RangeInfo> getRanges() {
+        return get("/v1/ranges", RangesResponse.class).ranges();
+    }
+
+    public List<NodeInfo> getNodes() {
+        return get("/v1/nodes", NodesResponse.class).nodes();
+    }
+
+    public AdminClient getAdmin() {
+        return new AdminClient(this);
+    }
+
+    /** Sends a GET to any endpoint of the API. {@code target} is the path with its encoded query string. */
+    public <T> T get(String target, Class<T> responseType) {
+        return await(getAsync(target, responseType));
+    }
+
+    public <T> CompletableFuture<T> getAsync(String target, Class<T> responseType) {
+        return dispatcher
+                .send(new Request(target, Request.JSON, null, options.queryTimeout, RequestKind.SCAN))
+                .thenApply(body -> Bodies.parse(body, responseType));
+    }
+
+    /** Posts {@code body} as JSON to any endpoint of the API. It is sent again only if no node has received it. */
+    public <T> T post(String target, Object body, Class<T> responseType) {
+        return await(postAsync(target, body, responseType, options.writeTimeout));
+    }
+
+    public <T> CompletableFuture<T> postAsync(String target, Object body, Class<T> responseType, Duration timeout) {
+        return sendCommand(target, Bodies.encodeValue(body), timeout)
+                .thenApply(response -> Bodies.parse(response, responseType));
+    }
+
+    /** Returns how many extra attempts this client has sent for late requests. */
+    public long getHedgeCount() {
+        return dispatcher.getHedgeCount();
+    }
+
+    /** Closes the connections. Requests in flight fail, so close producers first. */
+    @Override
+    public void close() {
+        dispatcher.close();
+    }
+
+    CompletableFuture<byte[]> sendCommand(String target, byte[] body, Duration timeout) {
+        return dispatcher.send(new Request(target, Request.JSON, body, timeout, RequestKind.COMMAND));
+    }
+
+    private Duration getTimeout(QueryOptions query) {
+        return Objects.requireNonNullElse(query.timeout(), options.queryTimeout);
+    }
+
+    private CompletableFuture<byte[]> sendWrite(String path, Bodies.FieldWriter fields) {
+        return sendCommand(path, Bodies.encodeObject(options.writeTimeout, fields), options.writeTimeout);
+    }
+
+    private <T> CompletableFuture<T> scan(
+            String path, QueryOptions query, Class<T> responseType, Bodies.FieldWriter fields) {
+        return sendQuery(path, RequestKind.SCAN, query, fields).thenApply(body -> Bodies.parse(body, responseType));
+    }
+
+    private CompletableFuture<byte[]> sendQuery(
+            String path, RequestKind kind, QueryOptions query, Bodies.FieldWriter fields) {
+        Duration timeout = getTimeout(query);
+        return dispatcher.send(
+                new Request(path, Request.JSON, Bodies.encodeQuery(query, timeout, fields), timeout, kind));
+    }
+}

@@ -1,0 +1,27 @@
+package io.orthant.client;
+
+import java.util.concurrent.TimeUnit;
+
+/** Decides how a request is hedged and retried. Each kind has its own latency statistics. */
+enum RequestKind {
+    /** 50 ms leaves a hedge time to answer within 100 ms; below 15 ms, scheduling noise would trigger hedges. */
+    COUNT(50, 15),
+    /** Metadata and queries over many tags or IDs, whose latency varies too much for an early hedge. */
+    SCAN(1_000, 250),
+    /** A write with a producer ID and a sequence, whose duplicates the ranges discard. A hedge costs log space. */
+    UPDATE(500, 200),
+    /** A write without deduplication. A delayed duplicate could undo a later write, so it is never hedged. */
+    COMMAND(0, 0);
+
+    final long initialHedgeDelayNanos;
+    final long minHedgeDelayNanos;
+
+    RequestKind(long initialHedgeDelayMillis, long minHedgeDelayMillis) {
+        initialHedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(initialHedgeDelayMillis);
+        minHedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(minHedgeDelayMillis);
+    }
+
+    boolean isQuery() {
+        return this == COUNT || this == SCAN;
+    }
+}
