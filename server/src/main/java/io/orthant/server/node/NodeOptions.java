@@ -1,5 +1,6 @@
 package io.orthant.server.node;
 
+import io.orthant.server.security.SecurityOptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedNodeAddress the address that other nodes use; null means {@code nodeListenAddress}
  * @param seedAddresses the node addresses of some members, through which a new node joins
  * @param zone the failure domain; empty if there is none
- * @param tlsDirectory holds the cluster's CA certificate and this node's certificate and key; null disables TLS
- * @param tokenFile holds the API tokens; null disables authentication
  * @param backupDirectory the only directory that backups are written to and restored from; null disables both
  * @param acceptsDataLoss lets replicas whose disk may be rolled back take part without confirmation by their peers
+ * @param rangeBytes the size above which a range splits
+ * @param isPlacementAutomatic false turns off automatic splits and balancing
  */
 public record NodeOptions(
         String nodeId,
@@ -25,7 +26,8 @@ public record NodeOptions(
         @Nullable String advertisedNodeAddress,
         List<String> seedAddresses,
         String zone,
-        @Nullable Path tlsDirectory,
-        @Nullable Path tokenFile,
+        SecurityOptions security,
         @Nullable Path backupDirectory,
-        boolean acceptsDataLoss) {}
+        boolean acceptsDataLoss,
+        long rangeBytes,
+        boolean isPlacementAutomatic) {}

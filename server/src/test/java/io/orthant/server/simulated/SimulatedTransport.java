@@ -64,7 +64,7 @@ public final class SimulatedTransport implements Transport {
     @Override
     public void sendToAddress(String address, Record message) {
         SimulatedMachine receiver = network.findMachineAt(address);
-        if (receiver != null && process.isAlive()) {
+        if (receiver != null && receiver != machine && process.isAlive()) {
             network.sendMessage(process, receiver, Lane.INTERACTIVE, message);
         }
     }

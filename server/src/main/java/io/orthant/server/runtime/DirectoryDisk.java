@@ -1,0 +1,243 @@
+package io.orthant.server.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The real disk: one directory, which this process locks. */
+public final class DirectoryDisk implements Disk, Closeable {
+    private static final String LOCK_FILE = ".lock";
+
+    /** The JDK copies a heap buffer into a direct one of equal size, which it then caches per thread. */
+    private static final int MAX_WRITE_BYTES = 256 << 10;
+
+    /** A large file is flushed in steps, so that its final fsync does not queue ahead of the log's for long. */
+    private static final long MAX_UNSYNCED_BYTES = 8L << 20;
+
+    /** Closing any descriptor of a file releases the process's POSIX lock, so a second opener must not get that far. */
+    private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+    private final Path directory;
+    private final FileStore fileStore;
+    private final FileChannel lockChannel;
+    private final MappingTracker mappings = new MappingTracker();
+
+    private DirectoryDisk(Path directory) throws IOException {
+        this.directory = directory;
+        fileStore = Files.getFileStore(directory);
+        lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
+    }
+
+    /**
+     * Creates the directory if it is missing, locks it and makes its content durable. A killed process leaves unsynced
+     * bytes in the page cache, which its successor would otherwise read and take as durable.
+     */
+    public static DirectoryDisk open(Path path) throws IOException {
+        createDirectory(path.toAbsolutePath());
+        Path directory = path.toRealPath();
+        if (!OPEN_DIRECTORIES.add(directory)) {
+            throw new IOException("data directory " + directory + " is in use by this process");
+        }
+        DirectoryDisk disk = null;
+        try {
+            disk = new DirectoryDisk(directory);
+            if (disk.lockChannel.tryLock() == null) {
+                throw new IOException("data directory " + directory + " is in use by another process");
+            }
+            for (String name : disk.listFiles("")) {
+                if (Files.isRegularFile(directory.resolve(name))) {
+                    syncPath(directory.resolve(name));
+                }
+            }
+            syncPath(directory);
+            return disk;
+        } catch (IOException e) {
+            if (disk != null) {
+                disk.lockChannel.close();
+            }
+            OPEN_DIRECTORIES.remove(directory);
+            throw e;
+        }
+    }
+
+    @Override
+    public List<String> listFiles(String prefix) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .filter(name -> name.startsWith(prefix) && !name.equals(LOCK_FILE))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public OutputFile createFile(String name) throws IOException {
+        // Truncating instead would make an existing mapping fault.
+        deleteFile(name);
+        return new SequentialFile(FileChannel.open(resolveName(name), CREATE_NEW, WRITE));
+    }
+
+    @Override
+    public MemorySegment mapFile(String name) throws IOException {
+        try (FileChannel channel = FileChannel.open(resolveName(name), READ)) {
+            MemorySegment segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+            mappings.addMapping(name, segment);
+            return segment;
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readFile(String name) throws IOException {
+        try {
+            return Files.readAllBytes(resolveName(name));
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    @Override
+    public void replaceFile(String name, byte[] content) throws IOException {
+        String temporaryName = "." + name + ".tmp";
+        try (OutputFile file = createFile(temporaryName)) {
+            file.write(ByteBuffer.wrap(content));
+            file.sync();
+        }
+        renameFile(temporaryName, name);
+    }
+
+    @Override
+    public void renameFile(String name, String newName) throws IOException {
+        Files.move(resolveName(name), resolveName(newName), StandardCopyOption.ATOMIC_MOVE);
+        mappings.recordRename(name, newName);
+        syncPath(directory);
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.deleteIfExists(resolveName(name));
+        mappings.recordDeletion(name);
+    }
+
+    @Override
+    public String getFileIdentity(String name) throws IOException {
+        Map<String, Object> attributes = Files.readAttributes(resolveName(name), "unix:ino,creationTime");
+        return attributes.get("ino") + "@" + attributes.get("creationTime");
+    }
+
+    @Override
+    public long getFreeBytes() throws IOException {
+        return fileStore.getUsableSpace();
+    }
+
+    /** Returns the size of the deleted files that are still mapped. */
+    public long getDeletedMappedBytes() {
+        return mappings.getDeletedBytes();
+    }
+
+    /** Requests a garbage collection if deleted files hold much space. Needs {@code -XX:+ExplicitGCInvokesConcurrent}. */
+    public void releaseDeletedFiles() throws IOException {
+        if (mappings.claimCollection(getFreeBytes())) {
+            System.gc();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+        OPEN_DIRECTORIES.remove(directory);
+    }
+
+    private Path resolveName(String name) throws IOException {
+        if (name.isEmpty() || name.indexOf('/') >= 0 || name.equals("..") || name.equals(LOCK_FILE)) {
+            throw new IOException("invalid file name '" + name + "'");
+        }
+        return directory.resolve(name);
+    }
+
+    /** Creates missing directories durably, readable only by their owner. */
+    private static void createDirectory(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectory(parent);
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            syncPath(parent);
+        }
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private final class SequentialFile implements OutputFile {
+        private final FileChannel channel;
+        private long unsyncedBytes;
+        private boolean isNameSynced;
+
+        SequentialFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public int write(ByteBuffer source) throws IOException {
+            int byteCount = source.remaining();
+            while (source.hasRemaining()) {
+                if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
+                    syncData();
+                }
+                int writtenBytes =
+                        channel.write(source.slice(source.position(), Math.min(source.remaining(), MAX_WRITE_BYTES)));
+                source.position(source.position() + writtenBytes);
+                unsyncedBytes += writtenBytes;
+            }
+            return byteCount;
+        }
+
+        @Override
+        public void sync() throws IOException {
+            syncData();
+            if (!isNameSynced) {
+                syncPath(directory);
+                isNameSynced = true;
+            }
+        }
+
+        @Override
+        public boolean isOpen() {
+            return channel.isOpen();
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+
+        /** Calls {@code fdatasync}, which also persists the file's size. */
+        private void syncData() throws IOException {
+            channel.force(false);
+            unsyncedBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.orthant.server.runtime;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The real event loop. The transport's sockets run on the same thread, so a message needs no thread hand-off. */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    /** Netty's default would let a chain of tasks keep the sockets unread for a second. */
+    private static final long TASK_QUANTUM_MILLIS = 1;
+
+    private final IoEventLoop ioLoop;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private volatile boolean isClosed;
+
+    public NettyEventLoop(Consumer<Throwable> fatalErrorHandler) {
+        this.fatalErrorHandler = fatalErrorHandler;
+        ioLoop = new SingleThreadIoEventLoop(
+                null,
+                new DefaultThreadFactory("orthant-loop"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MILLIS);
+        // Starts the thread now, so that it cannot inherit the priority of a background thread.
+        ioLoop.execute(() -> {});
+    }
+
+    public IoEventLoop getIoLoop() {
+        return ioLoop;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            ioLoop.execute(() -> runTask(task));
+        } catch (RejectedExecutionException e) {
+            if (!isClosed) {
+                throw e;
+            }
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        ScheduledFuture<?> future = ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    /** Runs {@code task} now, on the loop. Netty would log an exception and continue with inconsistent state. */
+    public void runTask(Runnable task) {
+        try {
+            if (!isClosed) {
+                task.run();
+            }
+        } catch (Throwable e) {
+            fatalErrorHandler.accept(e);
+        }
+    }
+
+    /** Discards the remaining tasks, closes the sockets and waits for the thread. */
+    @Override
+    public void close() {
+        isClosed = true;
+        ioLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,303 @@
+package io.orthant.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.orthant.server.transport.Transport.Lane;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection: connecting, then established once both {@link Hello} frames have passed, then closed. Only the
+ * event loop may call it.
+ *
+ * <p>Timeouts count ticks instead of time, so that a pause of this process does not expire them. Each end answers
+ * received messages within {@link #KEEPALIVE_TICKS}, if need be with an empty frame, so silence means a broken path.
+ */
+final class Connection extends ByteToMessageDecoder {
+    static final long TICK_NANOS = 250_000_000;
+
+    private static final int KEEPALIVE_TICKS = 3;
+
+    /** Outlasts a pause of 2 s, which should not lose queued messages, and ends before TCP's backoff grows long. */
+    private static final int SILENCE_TIMEOUT_TICKS = 14;
+
+    /** Two minutes: keeps the connections of an occasional coordinator open, yet lets unused ones go. */
+    private static final int IDLE_TIMEOUT_TICKS = 480;
+
+    private static final int MAX_HELLO_BYTES = 4096;
+
+    /** Ends a frame early, so that the receiver can start on it and buffers stay pooled. */
+    private static final int TARGET_FRAME_BYTES = 128 << 10;
+
+    /** Over a second of one peer's replication traffic. A single larger message still passes. */
+    private static final long MAX_QUEUED_BYTES = 32L << 20;
+
+    private final NettyTransport transport;
+    private final boolean isOutgoing;
+    private final ArrayDeque<ByteBuf> unsentFrames = new ArrayDeque<>();
+    private Lane lane;
+    private @Nullable String peerNodeId;
+    private long peerClusterId;
+    private @Nullable Channel channel;
+    private @Nullable ByteBuf openFrame;
+    private long queuedBytes;
+    private boolean isEstablished;
+    private boolean isClosed;
+    private boolean isFlushScheduled;
+    private boolean isAwaitingReply = true;
+    private boolean owesReply;
+    private int ageTicks;
+    private int silentTicks;
+    private int owedTicks;
+    private int idleTicks;
+
+    /** {@code peerNodeId} is null for a seed and for an incoming connection, whose {@link Hello} also tells the lane. */
+    Connection(NettyTransport transport, boolean isOutgoing, @Nullable String peerNodeId, Lane lane) {
+        this.transport = transport;
+        this.isOutgoing = isOutgoing;
+        this.peerNodeId = peerNodeId;
+        this.lane = lane;
+        setCumulator(Frames::cumulate);
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    @Nullable
+    String getPeerNodeId() {
+        return peerNodeId;
+    }
+
+    boolean isOutgoing() {
+        return isOutgoing;
+    }
+
+    boolean isEstablished() {
+        return isEstablished;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    int getAgeTicks() {
+        return ageTicks;
+    }
+
+    /** Returns whether the peer may close this connection just because it is unused. */
+    boolean isIdle() {
+        return idleTicks > IDLE_TIMEOUT_TICKS / 2;
+    }
+
+    void attachChannel(Channel channel) {
+        this.channel = channel;
+        if (isClosed) {
+            channel.close();
+        }
+    }
+
+    /** Encodes {@code message} into the open frame, or returns false if a queue is full. */
+    boolean enqueueMessage(Record message) {
+        if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
+            return false;
+        }
+        if (openFrame == null) {
+            openFrame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.MESSAGES);
+            addQueuedBytes(openFrame.writerIndex());
+        }
+        int start = openFrame.writerIndex();
+        transport.getOptions().codec().encode(message, openFrame);
+        int byteCount = openFrame.writerIndex() - start;
+        if (openFrame.writerIndex() > Frames.MAX_BODY_BYTES
+                || (queuedBytes + byteCount > TARGET_FRAME_BYTES && transport.isQueueFull())) {
+            openFrame.writerIndex(start).capacity(start);
+            return false;
+        }
+        addQueuedBytes(byteCount);
+        if (openFrame.writerIndex() >= TARGET_FRAME_BYTES) {
+            finishOpenFrame();
+        }
+        idleTicks = 0;
+        isAwaitingReply = true;
+        if (isEstablished && !isFlushScheduled) {
+            isFlushScheduled = true;
+            transport.scheduleFlush(this);
+        }
+        return true;
+    }
+
+    void flushFrames() {
+        isFlushScheduled = false;
+        finishOpenFrame();
+        if (channel != null && !isClosed) {
+            for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
+                int byteCount = frame.readableBytes();
+                transport.getMetrics(lane).sentFrameCount++;
+                transport.getMetrics(lane).sentBytes += byteCount;
+                channel.write(frame).addListener(_ -> addQueuedBytes(-byteCount));
+            }
+            owesReply = false;
+            owedTicks = 0;
+            channel.flush();
+        }
+    }
+
+    void sendHello() {
+        if (channel != null && channel.isActive()) {
+            ByteBuf frame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.HELLO);
+            TransportOptions options = transport.getOptions();
+            new Hello(options.nodeId(), options.advertisedAddress(), transport.getClusterId(), peerNodeId, lane)
+                    .writeTo(frame, options.protocolVersion());
+            channel.writeAndFlush(Frames.finishFrame(frame));
+        }
+    }
+
+    void handleTick() {
+        ageTicks++;
+        if (isAwaitingReply && ++silentTicks >= SILENCE_TIMEOUT_TICKS) {
+            if (channel != null && channel.isActive()) {
+                // Resets the connection; the kernel would otherwise retransmit its buffer for minutes.
+                channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            }
+            close("no reply for " + silentTicks * TICK_NANOS / 1_000_000 + " ms");
+        } else if (++idleTicks >= IDLE_TIMEOUT_TICKS) {
+            close("idle");
+        } else if (owesReply && ++owedTicks >= KEEPALIVE_TICKS) {
+            if (openFrame == null) {
+                openFrame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.MESSAGES);
+                addQueuedBytes(openFrame.writerIndex());
+            }
+            flushFrames();
+        }
+    }
+
+    void close(String reason) {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        finishOpenFrame();
+        for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
+            addQueuedBytes(-frame.readableBytes());
+            frame.release();
+        }
+        if (channel != null) {
+            channel.close();
+        }
+        transport.handleClosed(this, reason);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (isOutgoing) {
+            sendHello();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        close("closed by the peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!isClosed && !(cause instanceof IOException)) {
+            transport.logRejection(context.channel().remoteAddress(), cause);
+        }
+        close(cause.toString());
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        while (!isClosed && input.isReadable()) {
+            ByteBuf body = Frames.readBody(input, isEstablished ? Frames.MAX_BODY_BYTES : MAX_HELLO_BYTES);
+            if (body == null) {
+                if (isEstablished) {
+                    // Part of a large frame also shows that the path works.
+                    recordReceipt(true);
+                }
+                return;
+            }
+            byte kind = body.readByte();
+            if (kind == Frames.HELLO) {
+                handleHello(Hello.readFrom(body, transport.getOptions().protocolVersion()));
+            } else if (kind == Frames.MESSAGES && peerNodeId != null && isEstablished) {
+                handleMessages(peerNodeId, body);
+            } else {
+                throw new CorruptedFrameException("unexpected frame kind " + kind);
+            }
+        }
+        input.skipBytes(input.readableBytes());
+    }
+
+    private void handleHello(Hello hello) {
+        String nodeId = transport.getOptions().nodeId();
+        long clusterId = transport.getClusterId();
+        if (hello.nodeId().equals(nodeId)) {
+            close("the peer has this node's ID");
+            return;
+        }
+        if (hello.expectedNodeId() != null && !hello.expectedNodeId().equals(nodeId)) {
+            throw new CorruptedFrameException("the peer expects node " + hello.expectedNodeId() + " at this address");
+        }
+        if (peerNodeId != null && !peerNodeId.equals(hello.nodeId())) {
+            throw new CorruptedFrameException("expected node " + peerNodeId + " but reached " + hello.nodeId());
+        }
+        if (clusterId != 0 && hello.clusterId() != 0 && clusterId != hello.clusterId()) {
+            throw new CorruptedFrameException("node " + hello.nodeId() + " belongs to another cluster");
+        }
+        peerNodeId = hello.nodeId();
+        peerClusterId = hello.clusterId();
+        recordReceipt(false);
+        if (!isEstablished) {
+            isEstablished = true;
+            if (!isOutgoing) {
+                lane = hello.lane();
+                sendHello();
+            }
+            transport.handleEstablished(this, hello);
+            isAwaitingReply = queuedBytes > 0;
+            flushFrames();
+        }
+    }
+
+    private void handleMessages(String senderNodeId, ByteBuf body) {
+        recordReceipt(body.isReadable());
+        TransportMetrics metrics = transport.getMetrics(lane);
+        metrics.receivedBytes += body.readableBytes();
+        while (body.isReadable()) {
+            metrics.receivedMessageCount++;
+            transport.handleMessage(
+                    senderNodeId, peerClusterId, transport.getOptions().codec().decode(body));
+        }
+    }
+
+    private void recordReceipt(boolean hasPayload) {
+        isAwaitingReply = false;
+        silentTicks = 0;
+        if (hasPayload) {
+            owesReply = true;
+            idleTicks = 0;
+        }
+    }
+
+    private void finishOpenFrame() {
+        if (openFrame != null) {
+            unsentFrames.add(Frames.finishFrame(openFrame));
+            openFrame = null;
+        }
+    }
+
+    private void addQueuedBytes(long byteCount) {
+        queuedBytes += byteCount;
+        transport.addQueuedBytes(byteCount);
+    }
+}
