@@ -1,16 +1,167 @@
 package io.orthant.server.ingest;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.InvalidRoaringException;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.ImportFormat;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.runtime.Environment;
+import java.io.EOFException;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
-/** Streams bulk input into the cluster. */
+/** Streams bulk input into the cluster in bounded memory. Any thread that may block can call it. */
 public final class Importer {
-    public Importer(Environment environment, WriteCoordinator writes, ClusterAdmin admin) {}
+    /** The peak heap use of one import: its reader, the start of its spool, and its batches in flight with their parts. */
+    private static final long BYTES_PER_IMPORT = 32 << 20;
 
-    /** Blocks until all of {@code body} is durable, and returns the number of pairs in it. */
+    /** Imports together get a quarter of the heap. */
+    private static final int HEAP_DIVISOR = 4;
+
+    /** A waiting import holds only its connection. */
+    private static final int MAX_WAITING_COUNT = 256;
+
+    private final Environment environment;
+    private final WriteCoordinator writes;
+    private final ClusterAdmin admin;
+    private final Semaphore permits;
+    private final Lock largeReplaceLock = new ReentrantLock();
+    private final AtomicLong nextImportId = new AtomicLong();
+
+    /** Deletes the temporary files that a crash left behind. */
+    public Importer(Environment environment, WriteCoordinator writes, ClusterAdmin admin) {
+        this.environment = environment;
+        this.writes = writes;
+        this.admin = admin;
+        permits = new Semaphore(Math.clamp(environment.heapBytes() / HEAP_DIVISOR / BYTES_PER_IMPORT, 1, 32), true);
+        try {
+            for (String name : environment.disk().listFiles(BatchSpool.FILE_PREFIX)) {
+                environment.disk().deleteFile(name);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Blocks until all of {@code body} is durable, and returns the number of pairs in it.
+     *
+     * @throws OrthantException whose detail says how much of the input was imported
+     */
     public long importStream(InputStream body, ImportOptions options) {
-        throw new UnsupportedOperationException("imports are not implemented yet");
+        String tag = getValidTag(options);
+        acquirePermit(options.timeout());
+        BatchSender sender = new BatchSender(writes, environment.loop(), options.timeout());
+        try {
+            ImportBody countedBody = new ImportBody(body);
+            if (!options.replaces()) {
+                readBody(countedBody, options.format(), tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
+                return sender.awaitBatches();
+            }
+            try (TagReplacer replacer = new TagReplacer(
+                    Objects.requireNonNull(tag),
+                    isRoaring(options.format()),
+                    writes,
+                    sender,
+                    largeReplaceLock,
+                    environment.heapBytes())) {
+                readBody(countedBody, options.format(), tag, replacer);
+                return replacer.finishReplacement();
+            }
+        } catch (IOException e) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, describeInputError(e) + "; " + sender.describeProgress(), e);
+        } catch (OrthantException e) {
+            // The code overloaded promises that nothing was applied, which holds only for the batch that got it.
+            ErrorCode code = e.getCode() == ErrorCode.OVERLOADED && sender.hasSent() ? ErrorCode.TIMEOUT : e.getCode();
+            String cause = code.isRetryable() ? describeWriteError(e) : e.getDetail();
+            throw new OrthantException(code, cause + "; " + sender.describeProgress(), e.getFailedRanges(), e);
+        } finally {
+            permits.release();
+        }
+    }
+
+    private void readBody(ImportBody body, ImportFormat format, @Nullable String tag, ImportBatch.Sink sink)
+            throws IOException {
+        try (InputStream content = body.openContent();
+                ImportStage stage = new ImportStage(
+                        environment.disk(), nextImportId.getAndIncrement(), admin, body::getByteCount, sink)) {
+            switch (format) {
+                case CSV, IDS -> TableImportReader.readTable(content, tag, stage);
+                case ROARING32, ROARING64 ->
+                    new RoaringImportReader(content, stage)
+                            .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
+                case BUNDLE -> new RoaringImportReader(content, stage).readBundle();
+            }
+            stage.releaseBatches();
+        }
+    }
+
+    private static boolean isRoaring(ImportFormat format) {
+        return format == ImportFormat.ROARING32 || format == ImportFormat.ROARING64;
+    }
+
+    private static @Nullable String getValidTag(ImportOptions options) {
+        ImportFormat format = options.format();
+        String problem;
+        if (format == ImportFormat.BUNDLE && (options.tag() != null || options.replaces())) {
+            problem = "format=bundle names its own tags, and takes neither tag nor mode=replace";
+        } else if (options.tag() != null) {
+            try {
+                return TagNames.normalize(options.tag());
+            } catch (IllegalArgumentException e) {
+                problem = String.valueOf(e.getMessage());
+            }
+        } else if (options.replaces()) {
+            problem = "mode=replace needs the parameter tag";
+        } else if (format == ImportFormat.CSV || format == ImportFormat.BUNDLE) {
+            return null;
+        } else {
+            problem = "format=" + format.getWireName() + " needs the parameter tag";
+        }
+        throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
+    }
+
+    private void acquirePermit(Duration timeout) {
+        try {
+            if (permits.getQueueLength() < MAX_WAITING_COUNT
+                    && permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        throw new OrthantException(
+                ErrorCode.OVERLOADED,
+                "node " + environment.nodeId() + " is at its limit of concurrent imports; nothing was imported");
+    }
+
+    private static String describeInputError(IOException error) {
+        return switch (error) {
+            case InvalidImportException _, InvalidRoaringException _ -> String.valueOf(error.getMessage());
+            case ZipException _ -> "the gzip data is corrupt: " + error.getMessage();
+            case EOFException _ -> "the input is truncated";
+            default -> "reading the request body failed: " + error.getMessage();
+        };
+    }
+
+    /** The coordinator's own detail speaks of one batch as if it were the whole request. */
+    private static String describeWriteError(OrthantException error) {
+        return error.getCode() == ErrorCode.RANGE_UNAVAILABLE
+                ? "the ranges in failed_ranges have no leader with a majority"
+                : "the cluster did not acknowledge a batch within timeout_ms";
     }
 }

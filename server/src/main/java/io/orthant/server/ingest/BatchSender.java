@@ -1,0 +1,118 @@
+package io.orthant.server.ingest;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes batches with a few in flight, and blocks while the cluster pushes back. Batches in flight may apply in any order,
+ * so they overlap only if they commute: all add, or all remove. One thread at a time may call it.
+ */
+public final class BatchSender {
+    /** Hides the two fsync rounds of a batch behind the transfer and application of the others. */
+    private static final int MAX_IN_FLIGHT_COUNT = 4;
+
+    private static final long OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private record Pending(ImportBatch batch, CompletableFuture<Void> acknowledgement) {}
+
+    private final WriteCoordinator writes;
+    private final EventLoop loop;
+    private final WriteOptions options;
+    private final Deque<Pending> pendingBatches = new ArrayDeque<>();
+    private boolean hasSent;
+    private long durableCount;
+    private @Nullable String durablePosition;
+
+    public BatchSender(WriteCoordinator writes, EventLoop loop, Duration timeout) {
+        this.writes = writes;
+        this.loop = loop;
+        this.options = WriteOptions.withTimeout(timeout);
+    }
+
+    /** Sends a batch that only adds. */
+    public void sendAdditions(UpdateBatch updates) {
+        sendBatch(new ImportBatch(updates, updates.getPairCount(), true, false, ""), IdInterval.ALL);
+    }
+
+    void sendBatch(ImportBatch batch, IdInterval interval) {
+        while (pendingBatches.size() >= MAX_IN_FLIGHT_COUNT
+                || (!pendingBatches.isEmpty()
+                        && !batch.commutesWith(pendingBatches.getLast().batch()))) {
+            awaitOldestBatch();
+        }
+        hasSent = true;
+        pendingBatches.add(new Pending(
+                batch,
+                submitBatch(
+                        batch, interval, loop.getNanoTime() + options.timeout().toNanos())));
+    }
+
+    /** Waits until every batch is durable, and returns the number of pairs in all of them. */
+    public long awaitBatches() {
+        while (!pendingBatches.isEmpty()) {
+            awaitOldestBatch();
+        }
+        return durableCount;
+    }
+
+    /** Returns whether any batch may have been applied. */
+    boolean hasSent() {
+        return hasSent;
+    }
+
+    /** Lets the batches in flight end, so that none is still being retried when the client repeats the import. */
+    String describeProgress() {
+        try {
+            awaitBatches();
+        } catch (OrthantException e) {
+            // The caller reports the first failure, and the progress ends before it.
+        }
+        if (!hasSent) {
+            return "nothing was imported";
+        }
+        return (durablePosition == null
+                        ? "a part of the input may be imported"
+                        : "the input through " + durablePosition + " (" + durableCount
+                                + " pairs) is imported, and a part of the rest may be")
+                + "; repeating the import is safe";
+    }
+
+    private void awaitOldestBatch() {
+        Pending oldest = pendingBatches.removeFirst();
+        try {
+            oldest.acknowledgement().join();
+        } catch (CompletionException e) {
+            pendingBatches.forEach(pending ->
+                    pending.acknowledgement().exceptionally(_ -> null).join());
+            pendingBatches.clear();
+            throw OrthantException.from(e);
+        }
+        durableCount += oldest.batch().submittedCount();
+        durablePosition = oldest.batch().endPosition();
+    }
+
+    /** Repeats a batch that was refused as a whole; the coordinator retries everything else itself. */
+    private CompletableFuture<Void> submitBatch(ImportBatch batch, IdInterval interval, long deadlineNanos) {
+        return writes.update(batch.updates(), interval, options).exceptionallyCompose(failure -> {
+            if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
+                    || loop.getNanoTime() - deadlineNanos >= 0) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            CompletableFuture<Void> pause = new CompletableFuture<>();
+            loop.execute(() -> loop.schedule(OVERLOAD_PAUSE_NANOS, () -> pause.complete(null)));
+            return pause.thenCompose(_ -> submitBatch(batch, interval, deadlineNanos));
+        });
+    }
+}

@@ -1,0 +1,88 @@
+package io.orthant.server.ingest;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.placement.ClusterAdmin;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Finds the ID intervals in which batches concentrate their bytes, so that a few distant IDs do not widen them. */
+final class DenseRegions {
+    /** About one range. */
+    private static final int BUCKET_BITS = 20;
+
+    /** Bounds the memory for hashed IDs, which have no dense region anyway. */
+    private static final int MAX_BUCKET_COUNT = 1 << 15;
+
+    /** A bucket with less holds outliers. */
+    private static final int MIN_BUCKET_BYTES = 256;
+
+    /** A region with less does not need a range of its own. */
+    private static final int MIN_REGION_BYTES = 256 << 10;
+
+    /** Nearby buckets form one region; there is no gain in announcing each gap. */
+    private static final long MAX_GAP_IDS = 8L << BUCKET_BITS;
+
+    private static final class Region {
+        private long firstId = Long.MAX_VALUE;
+        private long lastId;
+        private long byteCount;
+
+        void include(long fromId, long throughId, long bytes) {
+            firstId = Math.min(firstId, fromId);
+            lastId = Math.max(lastId, throughId);
+            byteCount += bytes;
+        }
+    }
+
+    private final Map<Long, Region> buckets = new HashMap<>();
+
+    void addBatch(UpdateBatch batch) {
+        long key = -1;
+        Region bucket = null;
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (update.getKind() == UpdateBatch.Kind.REMOVE) {
+                continue;
+            }
+            for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
+                long baseId = ids.getBaseId();
+                if (baseId >>> BUCKET_BITS != key) {
+                    key = baseId >>> BUCKET_BITS;
+                    bucket = buckets.size() < MAX_BUCKET_COUNT
+                            ? buckets.computeIfAbsent(key, _ -> new Region())
+                            : buckets.get(key);
+                }
+                if (bucket != null) {
+                    int byteCount = Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
+                    bucket.include(baseId, baseId + (IdSet.CHUNK_SIZE - 1), byteCount);
+                }
+            }
+        }
+    }
+
+    /** Lets placement cut and spread the ranges of each region, waits for that, and forgets the batches. */
+    void announceRegions(ClusterAdmin admin) {
+        List<Region> regions = new ArrayList<>();
+        for (Region bucket : new TreeMap<>(buckets).values()) {
+            if (bucket.byteCount < MIN_BUCKET_BYTES) {
+                continue;
+            }
+            if (regions.isEmpty() || bucket.firstId - regions.getLast().lastId > MAX_GAP_IDS) {
+                regions.add(bucket);
+            } else {
+                regions.getLast().include(bucket.firstId, bucket.lastId, bucket.byteCount);
+            }
+        }
+        buckets.clear();
+        for (Region region : regions) {
+            if (region.byteCount >= MIN_REGION_BYTES) {
+                admin.prepareImport(new IdInterval(region.firstId, region.lastId), region.byteCount)
+                        .join();
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.orthant.server.ingest;
+
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/** Counts the bytes of a request body, and decompresses it if it is gzip. */
+final class ImportBody extends FilterInputStream {
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    /** The gzip magic and the deflate method. As a 64-bit Roaring header they would announce over 550,000 buckets. */
+    private static final byte[] GZIP_PREFIX = {0x1f, (byte) 0x8b, 8};
+
+    private long byteCount;
+
+    /** The last four bytes that were read, little-endian. */
+    private int lastBytes;
+
+    ImportBody(InputStream body) {
+        super(body);
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the buffered, uncompressed content. */
+    InputStream openContent() throws IOException {
+        InputStream buffered = new BufferedInputStream(this, BUFFER_BYTES);
+        buffered.mark(GZIP_PREFIX.length);
+        boolean isGzip = Arrays.equals(buffered.readNBytes(GZIP_PREFIX.length), GZIP_PREFIX);
+        buffered.reset();
+        return isGzip ? new BufferedInputStream(new CompleteGzipStream(buffered), BUFFER_BYTES) : buffered;
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] single = new byte[1];
+        return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+        int count = in.read(buffer, offset, length);
+        byteCount += Math.max(count, 0);
+        for (int index = Math.max(0, count - Integer.BYTES); index < count; index++) {
+            lastBytes = lastBytes >>> Byte.SIZE | buffer[offset + index] << (Integer.SIZE - Byte.SIZE);
+        }
+        return count;
+    }
+
+    /** The body belongs to the caller. */
+    @Override
+    public void close() {}
+
+    /**
+     * The JDK's reader ends silently at a damaged header of a later gzip member, which would skip the rest of the input. A
+     * complete input ends with the size of the member that was read last.
+     */
+    private final class CompleteGzipStream extends GZIPInputStream {
+        CompleteGzipStream(InputStream compressed) throws IOException {
+            super(compressed, BUFFER_BYTES);
+        }
+
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            int count = super.read(buffer, offset, length);
+            if (count < 0 && (in.read() >= 0 || lastBytes != (int) inf.getBytesWritten())) {
+                throw new ZipException("other data follows the last complete member");
+            }
+            return count;
+        }
+    }
+}

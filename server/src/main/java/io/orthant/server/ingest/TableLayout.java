@@ -1,0 +1,141 @@
+package io.orthant.server.ingest;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import io.orthant.bitmap.expression.TagNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The separator and columns of a table, found from its header.
+ *
+ * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
+ * @param columnCount the columns up to the last one that has a name
+ * @param hasSpacesAroundQuotes whether the start of the input needs the slower parser that accepts {@code 1, "a"}
+ */
+record TableLayout(
+        char separator,
+        int headerLineCount,
+        int columnCount,
+        int userIdColumn,
+        int tagColumn,
+        int opColumn,
+        boolean hasSpacesAroundQuotes) {
+    static final int ABSENT = -1;
+
+    /** Reports have a few lines of title; a header further down is more likely a mistake. */
+    private static final int MAX_HEADER_LINE = 50;
+
+    /** No field that matters comes close, and an unclosed quote must not buffer the whole input. */
+    private static final int MAX_FIELD_CHARS = 1 << 20;
+
+    private static final String SEPARATORS = ",;\t|";
+    private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final Pattern STARTS_WITH_NUMBER = Pattern.compile("^[\\h\"]*\\d+[\\h\"]*([,;\t|]|$)");
+    private static final Pattern SPACE_AROUND_QUOTE = Pattern.compile("(?m)(^|[,;\t|]) +\"|\" +([,;\t|]|$)");
+
+    /**
+     * Finds the layout in {@code sample}, the start of the input.
+     *
+     * @param hasTagParameter whether the request names the tag, which makes the header optional
+     */
+    static TableLayout findLayout(String sample, boolean hasTagParameter) throws InvalidImportException {
+        boolean hasSpaces = SPACE_AROUND_QUOTE.matcher(sample).find();
+        List<String> lines = sample.lines().limit(MAX_HEADER_LINE).toList();
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index);
+            if (line.indexOf('\0') >= 0) {
+                throw new InvalidImportException(
+                        index + 1,
+                        "the input contains NUL bytes, so it is UTF-16 or a binary file such as a workbook;"
+                                + " save it as CSV in UTF-8");
+            }
+            // Rows are never skipped as if they were a title.
+            if (STARTS_WITH_NUMBER.matcher(line).find()) {
+                break;
+            }
+            for (char separator : SEPARATORS.toCharArray()) {
+                TableLayout layout = parseHeader(line, separator, index + 1, hasSpaces, hasTagParameter);
+                if (layout != null) {
+                    return layout;
+                }
+            }
+        }
+        if (hasTagParameter) {
+            return new TableLayout(',', 0, 1, 0, ABSENT, ABSENT, hasSpaces);
+        }
+        throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
+                + lines.stream()
+                        .filter(line -> !line.isBlank())
+                        .findFirst()
+                        .map(line -> "the input starts with " + TagNames.describe(line))
+                        .orElse("the input is empty"));
+    }
+
+    CsvReader.CsvReaderBuilder createReaderBuilder() {
+        return createReaderBuilder(separator, hasSpacesAroundQuotes);
+    }
+
+    private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator, boolean hasSpacesAroundQuotes) {
+        return CsvReader.builder()
+                .fieldSeparator(separator)
+                .trimWhitespacesAroundQuotes(hasSpacesAroundQuotes)
+                .allowExtraFields(true)
+                .allowMissingFields(true)
+                .maxBufferSize(MAX_FIELD_CHARS);
+    }
+
+    private static @Nullable TableLayout parseHeader(
+            String line, char separator, int lineNumber, boolean hasSpaces, boolean hasTagParameter)
+            throws InvalidImportException {
+        List<String> names = new ArrayList<>();
+        try {
+            for (String field : createReaderBuilder(separator, hasSpaces)
+                    .ofSingleCsvRecord(line)
+                    .getFields()) {
+                names.add(NAME_PUNCTUATION.matcher(field).replaceAll("").toLowerCase(Locale.ROOT));
+            }
+        } catch (CsvParseException e) {
+            return null;
+        }
+        while (!names.isEmpty() && names.getLast().isEmpty()) {
+            names.removeLast();
+        }
+        // Beside other columns, a bare "id" could be a row number.
+        int userIdColumn = names.size() == 1 && hasTagParameter
+                ? findColumn(names, lineNumber, "userid", "userids", "id", "ids", "user", "users")
+                : findColumn(names, lineNumber, "userid");
+        if (userIdColumn == ABSENT) {
+            return null;
+        }
+        int tagColumn = findColumn(names, lineNumber, "tag", "tagname");
+        if (hasTagParameter == (tagColumn != ABSENT)) {
+            throw new InvalidImportException(
+                    lineNumber,
+                    hasTagParameter
+                            ? "the header has a tag column and the request names a tag too; omit one of them"
+                            : "the header " + TagNames.describe(line)
+                                    + " has no tag column; add one, or name the tag in the request");
+        }
+        int opColumn = findColumn(names, lineNumber, "op", "operation");
+        return new TableLayout(separator, lineNumber, names.size(), userIdColumn, tagColumn, opColumn, hasSpaces);
+    }
+
+    private static int findColumn(List<String> names, int lineNumber, String... spellings)
+            throws InvalidImportException {
+        int[] columns = IntStream.range(0, names.size())
+                .filter(column -> List.of(spellings).contains(names.get(column)))
+                .toArray();
+        if (columns.length > 1) {
+            throw new InvalidImportException(
+                    lineNumber,
+                    "columns " + (columns[0] + 1) + " and " + (columns[1] + 1) + " of the header both mean "
+                            + spellings[0].replace("userid", "user_id"));
+        }
+        return columns.length == 0 ? ABSENT : columns[0];
+    }
+}
