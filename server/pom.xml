@@ -86,5 +86,23 @@
         <targetPath>io/orthant/console</targetPath>
       </resource>
     </resources>
+    <plugins>
+      <!-- The testkit module uses the simulated environment. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>io/orthant/server/simulated/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 </project>
