@@ -108,20 +108,17 @@ final class Connection extends ByteToMessageDecoder {
         if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
             return false;
         }
-        if (openFrame == null) {
-            openFrame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.MESSAGES);
-            addQueuedBytes(openFrame.writerIndex());
-        }
-        int start = openFrame.writerIndex();
-        transport.getOptions().codec().encode(message, openFrame);
-        int byteCount = openFrame.writerIndex() - start;
-        if (openFrame.writerIndex() > Frames.MAX_BODY_BYTES
+        ByteBuf frame = ensureOpenFrame();
+        int start = frame.writerIndex();
+        transport.getOptions().codec().encode(message, frame);
+        int byteCount = frame.writerIndex() - start;
+        if (frame.writerIndex() > Frames.MAX_BODY_BYTES
                 || (queuedBytes + byteCount > TARGET_FRAME_BYTES && transport.isQueueFull())) {
-            openFrame.writerIndex(start).capacity(start);
+            frame.writerIndex(start).capacity(start);
             return false;
         }
         addQueuedBytes(byteCount);
-        if (openFrame.writerIndex() >= TARGET_FRAME_BYTES) {
+        if (frame.writerIndex() >= TARGET_FRAME_BYTES) {
             finishOpenFrame();
         }
         idleTicks = 0;
@@ -170,10 +167,7 @@ final class Connection extends ByteToMessageDecoder {
         } else if (++idleTicks >= IDLE_TIMEOUT_TICKS) {
             close("idle");
         } else if (owesReply && ++owedTicks >= KEEPALIVE_TICKS) {
-            if (openFrame == null) {
-                openFrame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.MESSAGES);
-                addQueuedBytes(openFrame.writerIndex());
-            }
+            ensureOpenFrame();
             flushFrames();
         }
     }
@@ -287,6 +281,14 @@ final class Connection extends ByteToMessageDecoder {
             owesReply = true;
             idleTicks = 0;
         }
+    }
+
+    private ByteBuf ensureOpenFrame() {
+        if (openFrame == null) {
+            openFrame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.MESSAGES);
+            addQueuedBytes(openFrame.writerIndex());
+        }
+        return openFrame;
     }
 
     private void finishOpenFrame() {

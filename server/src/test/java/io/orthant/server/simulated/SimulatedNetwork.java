@@ -153,24 +153,42 @@ public final class SimulatedNetwork {
         if (random.nextDouble() < faults.reorderRate()) {
             extraDelay += drawExtraDelay();
         }
-        long clusterId = sender.getTransport().getClusterId();
-        Runnable delivery = () -> deliverMessage(sender, clusterId, receiver, bytes);
+        Delivery delivery = new Delivery(sender, receiver, bytes);
         simulation.scheduleAt(arrivalTime + extraDelay, null, delivery);
         if (random.nextDouble() < faults.duplicationRate()) {
             simulation.scheduleAt(arrivalTime + drawExtraDelay(), null, delivery);
         }
     }
 
-    private void deliverMessage(SimulatedProcess sender, long clusterId, SimulatedMachine receiver, byte[] bytes) {
-        SimulatedProcess process = receiver.findProcess();
-        if (process == null) {
-            reportDisconnect(sender, receiver, drawLatency());
-        } else {
+    /** A message in flight. As with TCP, all of its copies reach the same process of the receiver. */
+    private final class Delivery implements Runnable {
+        private final SimulatedProcess sender;
+        private final long clusterId;
+        private final SimulatedMachine receiver;
+        private final byte[] bytes;
+        private @Nullable SimulatedProcess process;
+
+        Delivery(SimulatedProcess sender, SimulatedMachine receiver, byte[] bytes) {
+            this.sender = sender;
+            this.clusterId = sender.getTransport().getClusterId();
+            this.receiver = receiver;
+            this.bytes = bytes;
+        }
+
+        @Override
+        public void run() {
+            if (process == null) {
+                process = receiver.findProcess();
+            }
+            if (process == null) {
+                reportDisconnect(sender, receiver, drawLatency());
+                return;
+            }
+            SimulatedTransport transport = process.getTransport();
             String senderNodeId = sender.getEnvironment().nodeId();
             simulation.runNow(
                     process,
-                    () -> process.getTransport()
-                            .receiveMessage(senderNodeId, clusterId, codec.decode(ByteBuffer.wrap(bytes))));
+                    () -> transport.receiveMessage(senderNodeId, clusterId, codec.decode(ByteBuffer.wrap(bytes))));
         }
     }
 

@@ -1,0 +1,67 @@
+package io.orthant.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryDiskTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesASecondOpenUntilClosed() throws IOException {
+        try (DirectoryDisk disk = DirectoryDisk.open(directory.resolve("a/b"))) {
+            disk.replaceFile("state", new byte[] {1});
+            assertThatThrownBy(() -> DirectoryDisk.open(directory.resolve("a/b")))
+                    .hasMessageContaining("is in use");
+        }
+        try (DirectoryDisk disk = DirectoryDisk.open(directory.resolve("a/b"))) {
+            assertThat(disk.listFiles("")).containsExactly("state");
+            assertThat(disk.readFile("state")).containsExactly(1);
+            assertThat(disk.readFile("missing")).isNull();
+        }
+    }
+
+    @Test
+    void keepsAMappingValidAfterItsFileIsReplaced() throws IOException {
+        byte[] content = new byte[9_000_001];
+        new SplittableRandom(1).nextBytes(content);
+        try (DirectoryDisk disk = DirectoryDisk.open(directory)) {
+            disk.replaceFile("segment", content);
+            MemorySegment mapping = disk.mapFile("segment");
+            disk.createFile("segment").close();
+            assertThat(disk.getDeletedMappedBytes()).isEqualTo(content.length);
+            assertThat(mapping.mismatch(MemorySegment.ofArray(content))).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void keepsFileIdentityOnAppendButNotOnCopy() throws IOException {
+        try (DirectoryDisk disk = DirectoryDisk.open(directory);
+                Disk.OutputFile file = disk.createFile("log")) {
+            String identity = disk.getFileIdentity("log");
+            file.write(ByteBuffer.allocate(10));
+            file.sync();
+            assertThat(disk.getFileIdentity("log")).isEqualTo(identity);
+            Files.copy(directory.resolve("log"), directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+            disk.renameFile("copy", "log");
+            assertThat(disk.getFileIdentity("log")).isNotEqualTo(identity);
+        }
+    }
+
+    @Test
+    void refusesANameOutsideTheDirectory() throws IOException {
+        try (DirectoryDisk disk = DirectoryDisk.open(directory.resolve("data"))) {
+            assertThatThrownBy(() -> disk.createFile("../outside")).hasMessageContaining("invalid file name");
+        }
+    }
+}
