@@ -148,7 +148,7 @@ public final class Leader implements Role {
         boolean isHeartbeatDue = elapsedTicks % RaftNode.HEARTBEAT_TICKS == 0;
         for (Progress progress : progresses.values()) {
             progress.silentTicks = Math.min(progress.silentTicks + 1, Progress.NEVER_RESPONDED);
-            progress.isHeartbeatDue |= isHeartbeatDue || progress.isProbing && elapsedTicks < LIVE_TICKS;
+            progress.isHeartbeatDue |= isHeartbeatDue || (progress.isProbing && elapsedTicks < LIVE_TICKS);
         }
         if (elapsedTicks % (2 * RaftNode.HEARTBEAT_TICKS) == 0) {
             inSyncIndex = recentCommitIndex;
@@ -236,7 +236,7 @@ public final class Leader implements Role {
         while (isStreaming
                 && progress.nextIndex <= log.getLastIndex()
                 && log.getBytesBetween(progress.matchIndex, progress.nextIndex - 1) < MAX_IN_FLIGHT_BYTES) {
-            sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, MAX_APPEND_BYTES));
+            sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, log.getLastIndex(), MAX_APPEND_BYTES));
         }
         if (progress.isHeartbeatDue || (isStreaming && progress.sentCommitIndex < getSendableCommitIndex(progress))) {
             sendAppend(replicaId, progress, List.of());

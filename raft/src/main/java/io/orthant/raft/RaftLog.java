@@ -44,10 +44,10 @@ public final class RaftLog {
         return getSlot(index).entry();
     }
 
-    /** Returns the entries from {@code firstIndex} on that fit {@code maxBytes}, but at least one if there is any. */
-    public List<Entry> getEntries(long firstIndex, long maxBytes) {
+    /** Returns the leading entries of {@code [firstIndex, lastIndex]} that fit {@code maxBytes}, but at least one. */
+    public List<Entry> getEntries(long firstIndex, long lastIndex, long maxBytes) {
         List<Entry> entries = new ArrayList<>();
-        for (long index = firstIndex; index <= getLastIndex(); index++) {
+        for (long index = firstIndex; index <= lastIndex; index++) {
             if (index > firstIndex && getBytesBetween(firstIndex - 1, index) > maxBytes) {
                 break;
             }

@@ -24,7 +24,12 @@ public sealed interface RaftMessage {
             long round,
             boolean isHeartbeat,
             @Nullable RecoveryGrant grant)
-            implements RaftMessage {}
+            implements RaftMessage {
+        public Append withoutEntries() {
+            return new Append(
+                    term, previousIndex, previousTerm, List.of(), commitIndex, retainIndex, round, isHeartbeat, grant);
+        }
+    }
 
     /** The recovery identified by {@code nonce} is complete once the follower has committed {@code index}. */
     record RecoveryGrant(long nonce, long index) {}

@@ -234,7 +234,7 @@ public final class RaftNode {
     public LogWrite beginFullWrite(long index) {
         HardState hardState = getHardState();
         durability.beginWrite(hardState, log.getLastIndex());
-        return new LogWrite(hardState, index + 1, log.getEntries(index + 1, Long.MAX_VALUE));
+        return new LogWrite(hardState, index + 1, log.getEntries(index + 1, log.getLastIndex(), Long.MAX_VALUE));
     }
 
     /** Reports that the oldest unfinished write has been fsynced. */

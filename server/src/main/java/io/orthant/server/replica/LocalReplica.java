@@ -21,6 +21,9 @@ public interface LocalReplica {
 
     ReplicaStatus getStatus();
 
+    /** Returns, oldest first, the first ID of the chunk of one random pair from each of the last small updates. */
+    long[] getRecentWrittenIds();
+
     /** Returns null while the replica must not count toward a quorum (I6). */
     @Nullable
     Attestation attest();
@@ -29,8 +32,8 @@ public interface LocalReplica {
     ReadView getView();
 
     /**
-     * Passes the applied version to {@code callback} once it includes {@code minimumIndex} and all that is committed
-     * now, usually before this method returns. Passes null if that takes over a second or the replica closes.
+     * Passes the applied version to {@code callback} once it includes {@code minimumIndex} and all that this replica
+     * may have acknowledged or, unless it leads, knows to be committed; usually before this method returns. Passes null if that takes over a second or the replica closes.
      */
     void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback);
 

@@ -8,4 +8,7 @@ import io.orthant.bitmap.IdInterval;
  * @param interval the bounds for which the part was cut; a range with other bounds rejects it
  * @param producerId the range applies each {@code sequence} of a producer at most once, and never after a higher one
  */
-public record Write(IdInterval interval, String producerId, long sequence, Operation operation) {}
+public record Write(IdInterval interval, String producerId, long sequence, Operation operation) {
+    /** The producers that a range remembers, about 10 MB of heap; a further one is refused until one expires. */
+    public static final int MAX_PRODUCER_COUNT = 100_000;
+}

@@ -1,0 +1,146 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Entry;
+import io.orthant.raft.RaftLog;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies committed entries to a {@link RangeState} and publishes its versions. Small entries apply on the event loop,
+ * which saves two thread hand-offs per write; for others the state is lent to a worker.
+ */
+final class Applier {
+    /** About 3,000 scattered pairs, or under a millisecond on the loop. */
+    static final int SMALL_ENTRY_BYTES = 64 << 10;
+    /** A version is published at least this often during a catch-up. */
+    private static final int MAX_RUN_BYTES = 4 << 20;
+
+    interface Listener {
+        /** Called in log order, when {@link #getView} already includes the entry. */
+        void onApplied(long index, RangeState.Result result);
+
+        /** The state is back from a worker. */
+        void onIdle();
+    }
+
+    private final Environment environment;
+    private final Listener listener;
+    private final Queue<Runnable> exclusiveTasks = new ArrayDeque<>();
+    private RangeState state;
+    private ReadView view;
+    private long deltaBytes;
+
+    private long storedBytes;
+    private boolean isLent;
+
+    Applier(Environment environment, RangeState state, Listener listener) {
+        this.environment = environment;
+        this.listener = listener;
+        this.state = state;
+        view = state.createView();
+    }
+
+    ReadView getView() {
+        return view;
+    }
+
+    long getDeltaBytes() {
+        if (!isLent) {
+            deltaBytes = state.getStore().getDeltaBytes();
+        }
+        return deltaBytes;
+    }
+
+    long getStoredBytes() {
+        if (!isLent) {
+            storedBytes = state.getStore().getStoredBytes();
+        }
+        return storedBytes;
+    }
+
+    WriteSampler getWriteSampler() {
+        return state.getWriteSampler();
+    }
+
+    boolean needsCompaction() {
+        return !isLent && state.getStore().needsCompaction();
+    }
+
+    /** Runs {@code task} as soon as no worker has the state, and publishes what it changed. */
+    void runExclusively(Consumer<RangeState> task) {
+        if (isLent) {
+            exclusiveTasks.add(() -> runExclusively(task));
+        } else {
+            task.accept(state);
+            view = state.createView();
+        }
+    }
+
+    /** Only a task of {@link #runExclusively} may call it. */
+    void replaceState(RangeState newState) {
+        state = newState;
+        view = state.createView();
+    }
+
+    void applyThrough(RaftLog log, long commitIndex) {
+        if (isLent || view.appliedIndex() >= commitIndex) {
+            return;
+        }
+        List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);
+        if (log.getBytesBetween(view.appliedIndex(), commitIndex) > SMALL_ENTRY_BYTES) {
+            applyOnWorker(entries);
+            return;
+        }
+        List<@Nullable Command> commands = decodeCommands(entries);
+        if (commands.stream().anyMatch(RangeState::isExpensive)) {
+            applyOnWorker(entries);
+        } else {
+            publish(applyEntries(entries, commands));
+        }
+    }
+
+    private void applyOnWorker(List<Entry> entries) {
+        isLent = true;
+        environment.workers().execute(Priority.WRITE, () -> {
+            List<RangeState.Result> results = applyEntries(entries, decodeCommands(entries));
+            environment.loop().execute(() -> {
+                isLent = false;
+                publish(results);
+                while (!exclusiveTasks.isEmpty()) {
+                    exclusiveTasks.remove().run();
+                }
+                listener.onIdle();
+            });
+        });
+    }
+
+    private static List<@Nullable Command> decodeCommands(List<Entry> entries) {
+        List<@Nullable Command> commands = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            commands.add(RangeState.decodeCommand(entry));
+        }
+        return commands;
+    }
+
+    private List<RangeState.Result> applyEntries(List<Entry> entries, List<@Nullable Command> commands) {
+        List<RangeState.Result> results = new ArrayList<>(entries.size());
+        for (int offset = 0; offset < entries.size(); offset++) {
+            results.add(state.apply(entries.get(offset), commands.get(offset)));
+        }
+        return results;
+    }
+
+    private void publish(List<RangeState.Result> results) {
+        long index = view.appliedIndex();
+        view = state.createView();
+        for (RangeState.Result result : results) {
+            listener.onApplied(++index, result);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package io.orthant.server.replica;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.storage.CorruptSegmentException;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.RaftNode;
+import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides which replicas write their state to files, which releases their heap and their part of the shared log. */
+final class Checkpointer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+
+    /** Optional compactions take at most a fifth of one core, and of the disk's bandwidth. */
+    private static final int COMPACTION_PAUSE_FACTOR = 4;
+    /** A full or failing disk is retried this often. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ReplicaHost host;
+    private final Environment environment;
+    private final MemoryBudget memory;
+    private final int maxRunningCount;
+    private final Set<Replica> running = new HashSet<>();
+    private final Set<Replica> requested = new LinkedHashSet<>();
+    private boolean isCompacting;
+    private long nextCompactionNanos;
+    private long nextAttemptNanos;
+    private long compactedRangeId;
+
+    Checkpointer(ReplicaHost host, Environment environment, MemoryBudget memory) {
+        this.host = host;
+        this.environment = environment;
+        this.memory = memory;
+        // At least two, so that a long compaction does not hold up the checkpoints that release memory.
+        maxRunningCount = Math.clamp(environment.workers().getParallelism() / 2, 2, 4);
+        nextCompactionNanos = environment.loop().getNanoTime();
+        nextAttemptNanos = nextCompactionNanos;
+    }
+
+    /** Asks for an image of the replica's current state: a right half's first, or one to send as a snapshot. */
+    void requestCheckpoint(Replica replica) {
+        if (!running.contains(replica) && requested.add(replica)) {
+            environment.loop().execute(this::startCheckpoints);
+        }
+    }
+
+    void startCheckpoints() {
+        trimLogs();
+        long excessBytes = memory.getUsedBytes() - memory.getCheckpointThreshold();
+        for (Replica replica : running) {
+            excessBytes -= replica.getDirtyBytes();
+        }
+        if (environment.loop().getNanoTime() - nextAttemptNanos < 0) {
+            return;
+        }
+        requested.removeIf(Replica::isClosed);
+        for (Replica replica : List.copyOf(requested)) {
+            // Writes to a right half wait for its first image.
+            if (isEligible(replica)
+                    && (hasFreeSlot() || !replica.getPersistence().isDurable())) {
+                startCheckpoint(replica, false);
+            }
+        }
+        while (excessBytes > 0 && hasFreeSlot()) {
+            Replica largest = host.getReplicas().stream()
+                    .filter(replica -> isEligible(replica) && hasUnsavedEntries(replica))
+                    .max(Comparator.comparingLong(Replica::getDirtyBytes))
+                    .orElse(null);
+            if (largest == null) {
+                break;
+            }
+            excessBytes -= largest.getDirtyBytes();
+            startCheckpoint(largest, false);
+        }
+        releaseOldLogFile();
+        startCompaction();
+    }
+
+    private void trimLogs() {
+        long dirtyBytes = 0;
+        long retainedBytes = 0;
+        for (Replica replica : host.getReplicas()) {
+            RaftNode raft = replica.getRaft();
+            raft.getLog().trimPrefix(Math.min(replica.getPersistence().getImageIndex(), raft.getRetainIndex()));
+            dirtyBytes += replica.getDirtyBytes();
+            retainedBytes += getRetainedBytes(replica);
+        }
+        memory.setUsedBytes(dirtyBytes);
+        while (retainedBytes > memory.getRetentionLimit()) {
+            Replica largest =
+                    Collections.max(host.getReplicas(), Comparator.comparingLong(Checkpointer::getRetainedBytes));
+            retainedBytes -= getRetainedBytes(largest);
+            largest.getRaft().getLog().trimPrefix(largest.getPersistence().getImageIndex());
+        }
+    }
+
+    private static long getRetainedBytes(Replica replica) {
+        return replica.getRaft()
+                .getLog()
+                .getBytesBetween(0, replica.getPersistence().getImageIndex());
+    }
+
+    /** One checkpoint at a time spreads the cost of a log rotation. */
+    private void releaseOldLogFile() {
+        for (Replica replica : host.getReplicas()) {
+            ReplicaPersistence persistence = replica.getPersistence();
+            RangeImage image = persistence.getImage();
+            if (image == null || !host.getStore().isPinningLog(persistence.getImageFileNumber())) {
+                continue;
+            }
+            if (!hasUnsavedEntries(replica)) {
+                persistence.writeImage(image, persistence.getFiles());
+            } else if (isEligible(replica) && running.size() < maxRunningCount - (isCompacting ? 0 : 1)) {
+                startCheckpoint(replica, false);
+            }
+        }
+    }
+
+    /** Round robin by range ID, so that a hot range cannot keep deleted users in another range's files. */
+    private void startCompaction() {
+        if (isCompacting || !hasFreeSlot() || environment.loop().getNanoTime() - nextCompactionNanos < 0) {
+            return;
+        }
+        host.getReplicas().stream()
+                .filter(replica -> isEligible(replica)
+                        && replica.getPersistence().isDurable()
+                        && replica.getApplier().needsCompaction())
+                .min(Comparator.comparing(replica -> replica.getRangeId() <= compactedRangeId))
+                .ifPresent(replica -> {
+                    compactedRangeId = replica.getRangeId();
+                    startCheckpoint(replica, true);
+                });
+    }
+
+    private boolean hasFreeSlot() {
+        return running.size() < maxRunningCount;
+    }
+
+    private boolean isEligible(Replica replica) {
+        return !running.contains(replica) && !replica.getPersistence().hasVolatileRightHalf();
+    }
+
+    private static boolean hasUnsavedEntries(Replica replica) {
+        return replica.getAppliedIndex() > replica.getPersistence().getImageIndex();
+    }
+
+    private void startCheckpoint(Replica replica, boolean isCompaction) {
+        running.add(replica);
+        requested.remove(replica);
+        isCompacting |= isCompaction;
+        replica.getApplier().runExclusively(state -> new Job(replica, state, isCompaction).start());
+    }
+
+    private final class Job {
+        private final Replica replica;
+        private final RangeStore store;
+        private final boolean isCompaction;
+        private final Checkpoint checkpoint;
+        private final RangeImage image;
+        private final String fileName;
+        private final long startNanos;
+
+        Job(Replica replica, RangeState state, boolean isCompaction) {
+            this.replica = replica;
+            this.isCompaction = isCompaction;
+            store = state.getStore();
+            checkpoint = store.beginCheckpoint(isCompaction);
+            image = state.createImage();
+            fileName = host.getStore().getSegmentFiles().createName(replica.getRangeId());
+            startNanos = environment.loop().getNanoTime();
+        }
+
+        void start() {
+            boolean isUrgent = !replica.getPersistence().isDurable() && !checkpoint.isCompaction();
+            environment.workers().execute(isUrgent ? Priority.WRITE : Priority.BACKGROUND, () -> {
+                try {
+                    SegmentFile file = writeFile();
+                    environment.loop().execute(() -> finish(file));
+                } catch (IOException e) {
+                    environment.loop().execute(() -> fail(e));
+                }
+            });
+        }
+
+        private SegmentFile writeFile() throws IOException {
+            try (Disk.OutputFile output = environment.disk().createFile(fileName)) {
+                checkpoint.writeTo(output);
+                output.sync();
+            }
+            return SegmentFile.open(fileName, environment.disk().mapFile(fileName));
+        }
+
+        private void fail(IOException error) {
+            LOGGER.warn("Cannot write {}: {}", fileName, error.toString());
+            nextAttemptNanos = environment.loop().getNanoTime() + RETRY_NANOS;
+            if (error instanceof CorruptSegmentException corruption) {
+                host.discardReplicasUsing(corruption);
+            }
+            finish(null);
+        }
+
+        private void finish(@Nullable SegmentFile file) {
+            replica.getApplier().runExclusively(state -> {
+                // A snapshot replaces the store, and a split changes its bounds.
+                boolean isCurrent = !replica.isClosed()
+                        && state.getStore().equals(store)
+                        && replica.getDescriptor()
+                                .interval()
+                                .equals(image.descriptor().interval())
+                        && !replica.getPersistence().hasVolatileRightHalf();
+                if (file != null && isCurrent) {
+                    store.finishCheckpoint(checkpoint, file);
+                    List<SegmentFile> files = store.getFiles();
+                    replica.getPersistence().writeImage(image.withFiles(files), files);
+                    host.announceImage(replica);
+                    recordMetrics(file);
+                } else {
+                    store.abortCheckpoint(checkpoint);
+                    host.getStore().getSegmentFiles().removeFile(fileName, false);
+                    if (replica.getPersistence().getImage() == null) {
+                        requested.add(replica);
+                    }
+                }
+                running.remove(replica);
+                if (isCompaction) {
+                    long nowNanos = environment.loop().getNanoTime();
+                    isCompacting = false;
+                    nextCompactionNanos = nowNanos + COMPACTION_PAUSE_FACTOR * (nowNanos - startNanos);
+                }
+                environment.loop().execute(Checkpointer.this::startCheckpoints);
+            });
+        }
+
+        private void recordMetrics(SegmentFile file) {
+            String kind = checkpoint.isCompaction() ? "compaction" : "delta";
+            MeterRegistry metrics = environment.metrics();
+            metrics.timer("orthant.checkpoint", "kind", kind)
+                    .record(environment.loop().getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            metrics.counter("orthant.checkpoint.written.bytes", "kind", kind)
+                    .increment((double) file.getContent().byteSize());
+        }
+    }
+}

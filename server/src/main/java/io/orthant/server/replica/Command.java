@@ -1,0 +1,17 @@
+package io.orthant.server.replica;
+
+import java.util.List;
+
+/** The payload of a log entry. An entry with an empty payload only starts a term or changes the members. */
+public sealed interface Command {
+    List<Class<? extends Record>> TYPES = List.of(ApplyWrite.class, Split.class, CompareDigests.class);
+
+    /** @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer */
+    record ApplyWrite(Write write, long elapsedMillis) implements Command {}
+
+    /** The IDs from {@code atId} on become a new range with the same replicas. */
+    record Split(long atId) implements Command {}
+
+    /** Each replica computes a digest of its content at this index and sends it to the others. */
+    record CompareDigests() implements Command {}
+}

@@ -1,0 +1,46 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.LogWrite;
+import io.orthant.server.codec.RecordCodec;
+import java.util.List;
+import java.util.Map;
+
+/** The records of the write-ahead log. A change to them needs a new format version and a migration. */
+public final class LogRecords {
+    public static final List<Class<? extends Record>> TYPES = List.of(
+            NodeImage.class, PeerPositions.class, ReplicaImage.class, ReplicaWrite.class, ReplicaDeletion.class);
+
+    static final RecordCodec CODEC = new RecordCodec(TYPES);
+
+    /**
+     * The node's state outside its replicas; supersedes all earlier node records.
+     *
+     * @param tombstones by range ID, the highest replica ID that this node must not hold again
+     * @param positionOffset a batch's position is its sequence plus this
+     */
+    public record NodeImage(
+            String nodeId,
+            Map<Long, Integer> tombstones,
+            List<SkippedSplit> skippedSplits,
+            long positionOffset,
+            List<PositionGap> positionGaps,
+            Map<String, Long> peerPositions) {}
+
+    /** An intact replica gave up {@code interval} without applying its split, so it has promised nothing there. */
+    public record SkippedSplit(IdInterval interval, int replicaId) {}
+
+    /** A boot found the log at {@code afterPosition} and continued at {@code beforePosition}. */
+    public record PositionGap(long afterPosition, long beforePosition) {}
+
+    public record PeerPositions(Map<String, Long> positions) {}
+
+    /** A replica's whole state; supersedes all its earlier records. */
+    public record ReplicaImage(int replicaId, RangeImage image, LogWrite write) {}
+
+    public record ReplicaWrite(long rangeId, LogWrite write) {}
+
+    public record ReplicaDeletion(long rangeId) {}
+
+    private LogRecords() {}
+}

@@ -1,0 +1,152 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.LogRecords.NodeImage;
+import io.orthant.server.replica.LogRecords.PeerPositions;
+import io.orthant.server.replica.LogRecords.SkippedSplit;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a node persists for all its replicas together: the shared log, the segment files and the tombstones. */
+final class NodeStore implements WriteAheadLog.Owner {
+    /** Older log files than this many force a checkpoint, so an idle range cannot pin the log. */
+    private static final int MAX_LOG_FILE_COUNT = 4;
+    /** Dropping one only makes a right half recover before it votes. */
+    private static final int MAX_SKIPPED_SPLIT_COUNT = 1024;
+
+    private final String nodeId;
+    private final WriteAheadLog log;
+    private final SegmentFiles segmentFiles;
+    private final RollbackDetector rollbackDetector;
+    private final Collection<Replica> replicas;
+    private final Map<Long, Integer> tombstones;
+    private final List<SkippedSplit> skippedSplits;
+    private long imageFileNumber;
+
+    /** @param replicas a live view; the caller logs all their images in the same loop task as the first node image */
+    NodeStore(Environment environment, StoreLoader.StoredNode stored, Collection<Replica> replicas) {
+        this.replicas = replicas;
+        nodeId = environment.nodeId();
+        NodeImage image = stored.nodeImage();
+        tombstones = new TreeMap<>(image == null ? Map.of() : image.tombstones());
+        skippedSplits = new ArrayList<>(image == null ? List.of() : image.skippedSplits());
+        segmentFiles = new SegmentFiles(environment);
+        rollbackDetector = new RollbackDetector(
+                image, stored.log().sequence(), environment.loop().getWallClockMillis());
+        long maxFileBytes = Math.min(environment.heapBytes() / 8, 64 << 20);
+        log = new WriteAheadLog(environment, LogRecords.CODEC, stored.log(), maxFileBytes, this);
+    }
+
+    SegmentFiles getSegmentFiles() {
+        return segmentFiles;
+    }
+
+    RollbackDetector getRollbackDetector() {
+        return rollbackDetector;
+    }
+
+    long getLogFileNumber() {
+        return log.getFileNumber();
+    }
+
+    long getStallNanos() {
+        return log.getStallNanos();
+    }
+
+    boolean isPinningLog(long fileNumber) {
+        return fileNumber <= log.getFileNumber() - MAX_LOG_FILE_COUNT;
+    }
+
+    void append(Record logRecord, Runnable onDurable) {
+        log.append(logRecord, () -> {
+            rollbackDetector.setDurableSequence(log.getDurableSequence());
+            onDurable.run();
+        });
+    }
+
+    void writeNodeImage(Runnable onDurable) {
+        imageFileNumber = log.getFileNumber();
+        append(
+                new NodeImage(
+                        nodeId,
+                        new TreeMap<>(tombstones),
+                        List.copyOf(skippedSplits),
+                        rollbackDetector.getOffset(),
+                        rollbackDetector.getGaps(),
+                        rollbackDetector.getPeerPositions()),
+                onDurable);
+    }
+
+    /** Such a batch does not advance the node's own position, so idle nodes do not keep each other writing. */
+    void writePeerPositions() {
+        if (rollbackDetector.hasChangedPeerPositions()) {
+            log.append(new PeerPositions(rollbackDetector.takeChangedPeerPositions()), null);
+        }
+    }
+
+    @Override
+    public void prepareBatch() {
+        writePeerPositions();
+        if (imageFileNumber < log.getFileNumber()) {
+            writeNodeImage(() -> {});
+        }
+    }
+
+    @Override
+    public long getOldestNeededFile() {
+        long fileNumber = imageFileNumber;
+        for (Replica replica : replicas) {
+            fileNumber = Math.min(fileNumber, replica.getPersistence().getImageFileNumber());
+        }
+        return fileNumber;
+    }
+
+    boolean isRemoved(long rangeId, int replicaId) {
+        return replicaId <= tombstones.getOrDefault(rangeId, 0);
+    }
+
+    /** Returns whether this node ever deleted a replica of the range, be it removed or damaged. */
+    boolean hasTombstone(long rangeId) {
+        return tombstones.containsKey(rangeId);
+    }
+
+    /** A damaged replica keeps its ID, so its tombstone covers only the lower ones. */
+    void addTombstone(long rangeId, int replicaId, boolean isDamaged) {
+        tombstones.merge(rangeId, isDamaged ? replicaId - 1 : replicaId, Math::max);
+    }
+
+    void addSkippedSplit(IdInterval interval, int replicaId) {
+        if (!interval.isEmpty()) {
+            skippedSplits.add(new SkippedSplit(interval, replicaId));
+        }
+        if (skippedSplits.size() > MAX_SKIPPED_SPLIT_COUNT) {
+            skippedSplits.removeFirst();
+        }
+    }
+
+    /** Returns whether the replica provably never existed on this node, and forgets that proof. */
+    boolean takeSkippedSplit(RangeDescriptor descriptor, int replicaId) {
+        IdInterval interval = descriptor.interval();
+        for (SkippedSplit skipped : skippedSplits) {
+            IdInterval outer = skipped.interval();
+            if (skipped.replicaId() == replicaId && !interval.isEmpty() && outer.contains(interval)) {
+                skippedSplits.remove(skipped);
+                addSkippedSplit(new IdInterval(outer.firstId(), interval.firstId() - 1), replicaId);
+                if (interval.lastId() < outer.lastId()) {
+                    addSkippedSplit(new IdInterval(interval.lastId() + 1, outer.lastId()), replicaId);
+                }
+                return !hasTombstone(descriptor.getRangeId());
+            }
+        }
+        return false;
+    }
+
+    void clearSkippedSplits() {
+        skippedSplits.clear();
+    }
+}

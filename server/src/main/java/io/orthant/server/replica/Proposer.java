@@ -1,0 +1,135 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Configuration;
+import io.orthant.raft.Leader;
+import io.orthant.raft.RaftLog;
+import io.orthant.server.replica.LocalReplica.WriteCallback;
+import io.orthant.server.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The proposals of one leadership term, from their admission to their acknowledgement. */
+final class Proposer {
+    /** Enough to keep the followers' disks busy; more would only add latency for the writes behind it. */
+    private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+
+    private static final class Proposal {
+        final long index;
+        final WriteCallback callback;
+        Outcome outcome = Outcome.DONE;
+        long count;
+
+        Proposal(long index, WriteCallback callback) {
+            this.index = index;
+            this.callback = callback;
+        }
+    }
+
+    private final EventLoop loop;
+    private final MemoryBudget memory;
+    private final Replica replica;
+    private final Leader leader;
+    private final Queue<Proposal> unapplied = new ArrayDeque<>();
+    private final Queue<Proposal> unacknowledged = new ArrayDeque<>();
+    private long clockNanos;
+
+    Proposer(EventLoop loop, MemoryBudget memory, Replica replica, Leader leader) {
+        this.loop = loop;
+        this.memory = memory;
+        this.replica = replica;
+        this.leader = leader;
+        clockNanos = loop.getNanoTime();
+    }
+
+    Leader getLeader() {
+        return leader;
+    }
+
+    void proposeWrite(Write write, WriteCallback callback) {
+        RaftLog log = replica.getRaft().getLog();
+        int byteCount = write.operation() instanceof Operation.Update update ? update.batch().length : 0;
+        long unappliedBytes = log.getBytesBetween(replica.getAppliedIndex(), log.getLastIndex());
+        // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
+        IdInterval interval = replica.getDescriptor().interval();
+        if (write.interval().firstId() != interval.firstId() || write.interval().lastId() > interval.lastId()) {
+            callback.onOutcome(Outcome.WRONG_RANGE, 0);
+        } else if (!leader.hasLiveQuorum()) {
+            callback.onOutcome(Outcome.NOT_LEADER, 0);
+        } else if (leader.isTransferring()
+                || unappliedBytes > MAX_UNAPPLIED_BYTES * (byteCount > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
+                || !memory.tryReserve(byteCount)) {
+            callback.onOutcome(Outcome.BUSY, 0);
+        } else {
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - clockNanos);
+            clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+            propose(null, new Command.ApplyWrite(write, elapsedMillis), callback);
+        }
+    }
+
+    void proposeSplit(long atId, boolean isMoving, Consumer<Outcome> callback) {
+        RangeDescriptor descriptor = replica.getDescriptor();
+        Configuration configuration = replica.getRaft().getLog().getLatestConfiguration();
+        // A lagging follower would miss the split and then need a snapshot of each half.
+        boolean isSettled = configuration.members().stream()
+                .allMatch(member -> member.isVoter()
+                        && (leader.isInSync(member.replicaId()) || !leader.isLive(member.replicaId())));
+        if (atId <= descriptor.interval().firstId()
+                || atId > descriptor.interval().lastId()
+                || Long.numberOfTrailingZeros(atId) < IdInterval.CHUNK_BITS) {
+            callback.accept(Outcome.WRONG_RANGE);
+        } else if (isMoving
+                || !isSettled
+                || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
+                || !replica.canChangeConfiguration(leader)) {
+            callback.accept(Outcome.BUSY);
+        } else {
+            propose(
+                    configuration.withNextGeneration(),
+                    new Command.Split(atId),
+                    (outcome, _) -> callback.accept(outcome));
+        }
+    }
+
+    void proposeDigestComparison() {
+        if (!leader.isTransferring() && leader.hasLiveQuorum()) {
+            propose(null, new Command.CompareDigests(), (_, _) -> {});
+        }
+    }
+
+    void recordResult(long index, RangeState.Result result) {
+        Proposal proposal = unapplied.peek();
+        if (proposal != null && proposal.index == index) {
+            unacknowledged.add(unapplied.remove());
+            if (result instanceof RangeState.Result.Completed completed) {
+                proposal.outcome = completed.outcome();
+                proposal.count = completed.count();
+            }
+        }
+    }
+
+    /** Reports the proposals that are applied here and meet the acknowledgement rule. */
+    void acknowledgeProposals() {
+        while (!unacknowledged.isEmpty() && unacknowledged.element().index <= leader.getAcknowledgedIndex()) {
+            Proposal proposal = unacknowledged.remove();
+            proposal.callback.onOutcome(proposal.outcome, proposal.count);
+        }
+    }
+
+    void close() {
+        acknowledgeProposals();
+        unacknowledged.addAll(unapplied);
+        unapplied.clear();
+        while (!unacknowledged.isEmpty()) {
+            unacknowledged.remove().callback.onOutcome(Outcome.UNKNOWN, 0);
+        }
+    }
+
+    private void propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {
+        unapplied.add(new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), callback));
+        replica.scheduleFlush();
+    }
+}

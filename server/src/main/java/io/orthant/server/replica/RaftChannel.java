@@ -1,0 +1,114 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Entry;
+import io.orthant.raft.RaftMessage;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Coalesces the Raft messages of all ranges per peer, and exchanges log positions with each frame. */
+final class RaftChannel {
+    /** Bounds the transient copies that encoding a frame takes. */
+    private static final long MAX_FRAME_BYTES = 2 << 20;
+
+    interface Listener {
+        /** Called before any message of the frame that proved the rollback. */
+        void onRollback(String witnessNodeId);
+
+        void onEnvelope(String senderNodeId, Envelope envelope);
+    }
+
+    private static final class Peer {
+        final String nodeId;
+        long bootId;
+        /** The peer has reported, during this boot, what it saw of earlier ones; until then it is told no position. */
+        boolean isVerified;
+
+        List<Envelope> envelopes = new ArrayList<>();
+        long queuedBytes;
+
+        Peer(String nodeId) {
+            this.nodeId = nodeId;
+        }
+    }
+
+    private final Transport transport;
+    private final RollbackDetector rollbackDetector;
+    private final Listener listener;
+    private final long bootId;
+    private final Map<String, Peer> peers = new HashMap<>();
+    private final List<Peer> pendingPeers = new ArrayList<>();
+
+    RaftChannel(Transport transport, RollbackDetector rollbackDetector, long bootId, Listener listener) {
+        this.transport = transport;
+        this.rollbackDetector = rollbackDetector;
+        this.bootId = bootId;
+        this.listener = listener;
+    }
+
+    /** Returns whether the peer has reported what it saw of this node; if not, asks it. */
+    boolean verifyPeer(String nodeId) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        if (!peer.isVerified) {
+            sendFrame(peer);
+        }
+        return peer.isVerified;
+    }
+
+    void send(String nodeId, Envelope envelope) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        if (peer.envelopes.isEmpty()) {
+            pendingPeers.add(peer);
+        }
+        peer.envelopes.add(envelope);
+        if (envelope.message() instanceof RaftMessage.Append append) {
+            for (Entry entry : append.entries()) {
+                peer.queuedBytes += entry.getSizeBytes();
+            }
+        }
+        if (peer.queuedBytes >= MAX_FRAME_BYTES) {
+            sendFrame(peer);
+        }
+    }
+
+    void flush() {
+        for (Peer peer : pendingPeers) {
+            if (!peer.envelopes.isEmpty()) {
+                sendFrame(peer);
+            }
+        }
+        pendingPeers.clear();
+    }
+
+    void handleFrame(String senderNodeId, RaftFrame frame) {
+        Peer peer = peers.computeIfAbsent(senderNodeId, Peer::new);
+        if (rollbackDetector.detectRollback(frame.seenPosition())) {
+            listener.onRollback(senderNodeId);
+        }
+        peer.bootId = frame.bootId();
+        peer.isVerified |= frame.echoedBootId() == bootId;
+        rollbackDetector.recordPeerPosition(senderNodeId, frame.position());
+        if (frame.position() == 0) {
+            sendFrame(peer);
+        }
+        for (Envelope envelope : frame.envelopes()) {
+            listener.onEnvelope(senderNodeId, envelope);
+        }
+    }
+
+    private void sendFrame(Peer peer) {
+        RaftFrame frame = new RaftFrame(
+                bootId,
+                peer.bootId,
+                peer.isVerified ? rollbackDetector.getPosition() : 0,
+                rollbackDetector.getPeerPosition(peer.nodeId),
+                peer.envelopes);
+        peer.envelopes = new ArrayList<>();
+        peer.queuedBytes = 0;
+        transport.send(peer.nodeId, Transport.Lane.REPLICATION, frame);
+    }
+}

@@ -1,0 +1,36 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.storage.SegmentFile;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A range's replicated state at one applied index: the unit of checkpoints and snapshots.
+ *
+ * @param term that of the entry at {@code index}
+ * @param clockMillis the range's own clock, by which producers expire
+ */
+public record RangeImage(
+        long index,
+        long term,
+        RangeDescriptor descriptor,
+        long clockMillis,
+        List<Producer> producers,
+        Map<String, String> metadata,
+        List<StoredFile> files) {
+
+    public record Producer(String producerId, long sequence, long clockMillis) {}
+
+    public record StoredFile(String name, long size) {}
+
+    static RangeImage createEmpty(RangeDescriptor descriptor) {
+        return new RangeImage(0, 0, descriptor, 0, List.of(), Map.of(), List.of());
+    }
+
+    RangeImage withFiles(List<SegmentFile> segmentFiles) {
+        List<StoredFile> storedFiles = segmentFiles.stream()
+                .map(file -> new StoredFile(file.getName(), file.getContent().byteSize()))
+                .toList();
+        return new RangeImage(index, term, descriptor, clockMillis, producers, metadata, storedFiles);
+    }
+}

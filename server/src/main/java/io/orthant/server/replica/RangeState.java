@@ -1,0 +1,170 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.Entry;
+import io.orthant.server.codec.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of a range. One thread at a time uses it; its result depends only on the entries. */
+final class RangeState {
+    /** What applying one entry produced. */
+    sealed interface Result {
+        record Completed(Outcome outcome, long count) implements Result {}
+
+        record SplitOff(RangeState rightHalf) implements Result {}
+
+        record DigestDue(RangeVersion version) implements Result {}
+    }
+
+    private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
+    private static final Result DONE = new Result.Completed(Outcome.DONE, 0);
+
+    private final RangeStore store;
+    private final ProducerTable producers;
+    private final WriteSampler writeSampler = new WriteSampler();
+    private RangeDescriptor descriptor;
+    private Map<String, String> metadata;
+    private long index;
+    private long term;
+
+    RangeState(RangeImage image, RangeStore store) {
+        this.store = store;
+        producers = new ProducerTable(image.producers(), image.clockMillis());
+        descriptor = image.descriptor();
+        metadata = Collections.unmodifiableMap(new TreeMap<>(image.metadata()));
+        index = image.index();
+        term = image.term();
+    }
+
+    static RangeState open(RangeImage image, List<SegmentFile> files) {
+        return new RangeState(image, RangeStore.open(image.descriptor().interval(), files));
+    }
+
+    static byte[] encodeCommand(Command command) {
+        return COMMAND_CODEC.encode((Record) command);
+    }
+
+    static @Nullable Command decodeCommand(Entry entry) {
+        return entry.payload().length == 0 ? null : (Command) COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+    }
+
+    /** Returns whether a command may take long although it is small. */
+    static boolean isExpensive(@Nullable Command command) {
+        if (!(command instanceof Command.ApplyWrite applyWrite)) {
+            return false;
+        }
+        if (applyWrite.write().operation() instanceof Operation.Update update) {
+            UpdateBatch.Cursor cursor = UpdateBatch.wrap(update.batch()).openCursor();
+            return cursor.next() && cursor.getKind() == UpdateBatch.Kind.DELETE_USERS;
+        }
+        return applyWrite.write().operation() instanceof Operation.SaveTag;
+    }
+
+    RangeStore getStore() {
+        return store;
+    }
+
+    WriteSampler getWriteSampler() {
+        return writeSampler;
+    }
+
+    ReadView createView() {
+        return new ReadView(descriptor, index, 0, store.getVersion(), metadata);
+    }
+
+    /** Returns the image without files, which a checkpoint of the store adds. */
+    RangeImage createImage() {
+        return createImage(descriptor);
+    }
+
+    Result apply(Entry entry, @Nullable Command command) {
+        index++;
+        term = entry.term();
+        if (entry.configuration() != null) {
+            descriptor = new RangeDescriptor(descriptor.interval(), entry.configuration());
+        }
+        return switch (command) {
+            case null -> DONE;
+            case Command.ApplyWrite(Write write, long elapsedMillis) -> applyWrite(write, elapsedMillis);
+            case Command.Split(long atId) -> split(atId);
+            case Command.CompareDigests() -> new Result.DigestDue(store.getVersion());
+        };
+    }
+
+    private Result applyWrite(Write write, long elapsedMillis) {
+        producers.advanceClock(elapsedMillis);
+        // A split may have entered the log after the leader checked the bounds.
+        if (!write.interval().equals(descriptor.interval())) {
+            return new Result.Completed(Outcome.WRONG_RANGE, 0);
+        }
+        int order = producers.compareSequence(write.producerId(), write.sequence());
+        if (order < 0) {
+            return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
+        }
+        if (!producers.recordSequence(write.producerId(), write.sequence())) {
+            return new Result.Completed(Outcome.BUSY, 0);
+        }
+        if (order > 0) {
+            applyOperation(write.operation());
+        }
+        // Counted anew for a duplicate too: a remembered count would be wrong after a split.
+        return write.operation() instanceof Operation.SaveTag save
+                ? new Result.Completed(Outcome.DONE, countTag(save.tag()))
+                : DONE;
+    }
+
+    private void applyOperation(Operation operation) {
+        switch (operation) {
+            case Operation.Update(byte[] bytes) -> {
+                UpdateBatch batch = UpdateBatch.wrap(bytes);
+                store.apply(batch);
+                writeSampler.recordBatch(batch);
+            }
+            case Operation.SaveTag(String tag, String expression) ->
+                store.saveTag(tag, Plan.compile(ExpressionParser.parse(expression)));
+            case Operation.PutMetadata put -> {
+                Map<String, String> changed = new TreeMap<>(metadata);
+                changed.compute(put.key(), (_, _) -> put.value());
+                metadata = Collections.unmodifiableMap(changed);
+            }
+        }
+    }
+
+    private long countTag(String tag) {
+        return Evaluator.getForCurrentThread()
+                .count(Plan.compile(new Expression.Tag(tag)), store.getVersion(), descriptor.interval());
+    }
+
+    private Result split(long atId) {
+        IdInterval interval = descriptor.interval();
+        RangeDescriptor right =
+                new RangeDescriptor(new IdInterval(atId, interval.lastId()), descriptor.configuration());
+        descriptor = new RangeDescriptor(new IdInterval(interval.firstId(), atId - 1), descriptor.configuration());
+        writeSampler.clear();
+        return new Result.SplitOff(new RangeState(createImage(right), store.splitOff(atId)));
+    }
+
+    private RangeImage createImage(RangeDescriptor imageDescriptor) {
+        return new RangeImage(
+                index,
+                term,
+                imageDescriptor,
+                producers.getClockMillis(),
+                producers.getProducers(),
+                metadata,
+                List.of());
+    }
+}

@@ -1,0 +1,418 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.raft.Configuration;
+import io.orthant.raft.Entry;
+import io.orthant.raft.HardState;
+import io.orthant.raft.Leader;
+import io.orthant.raft.Member;
+import io.orthant.raft.RaftLog;
+import io.orthant.raft.RaftMessage;
+import io.orthant.raft.RaftNode;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one Raft replica to its state machine, the shared log and the network. */
+final class Replica implements LocalReplica {
+    private static final long VIEW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record ViewWaiter(long index, long deadlineNanos, Consumer<@Nullable ReadView> callback) {}
+
+    private record Leadership(Proposer proposer, MemberChange memberChange) {}
+
+    private final ReplicaHost host;
+    private final EventLoop loop;
+    private final long rangeId;
+    private final RaftNode raft;
+    private final Applier applier;
+    private final ReplicaPersistence persistence;
+    private final LongAdder evaluationNanos = new LongAdder();
+    /** The nodes of senders that the local configuration does not name yet. */
+    private final Map<Integer, String> senderNodeIds = new HashMap<>();
+    /** Entries through this index are a replay, whose digests no other replica is waiting for. */
+    private final long openedIndex;
+
+    private List<ViewWaiter> viewWaiters = new ArrayList<>();
+    private @Nullable Leadership leadership;
+    private ReadView announcedView;
+    private int announcedLeaderId;
+    private boolean isFlushScheduled;
+    private boolean isClosed;
+
+    Replica(ReplicaHost host, int replicaId, RangeState state, RaftLog log, HardState hardState) {
+        this.host = host;
+        Environment environment = host.getEnvironment();
+        loop = environment.loop();
+        applier = new Applier(environment, state, new Applier.Listener() {
+            @Override
+            public void onApplied(long index, RangeState.Result result) {
+                handleResult(index, result);
+            }
+
+            @Override
+            public void onIdle() {
+                scheduleFlush();
+            }
+        });
+        announcedView = applier.getView();
+        rangeId = announcedView.descriptor().getRangeId();
+        openedIndex = hardState.commitIndex();
+        raft = new RaftNode(replicaId, log, hardState, environment.random(), this::sendRaftMessage);
+        persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
+    }
+
+    long getRangeId() {
+        return rangeId;
+    }
+
+    RaftNode getRaft() {
+        return raft;
+    }
+
+    Applier getApplier() {
+        return applier;
+    }
+
+    ReplicaPersistence getPersistence() {
+        return persistence;
+    }
+
+    long getAppliedIndex() {
+        return applier.getView().appliedIndex();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns the heap that a checkpoint of the whole log would release. */
+    long getDirtyBytes() {
+        RaftLog log = raft.getLog();
+        return log.getBytesBetween(persistence.getImageIndex(), log.getLastIndex()) + applier.getDeltaBytes();
+    }
+
+    /** Returns whether deleting or replacing this replica now could drop a right half that has no image of its own. */
+    boolean hasUnfinishedSplit() {
+        return persistence.hasVolatileRightHalf()
+                || getCommittedGeneration() != getDescriptor().getGeneration();
+    }
+
+    boolean canChangeConfiguration(Leader leader) {
+        return leader.canChangeConfiguration()
+                && getDescriptor().getGeneration()
+                        == raft.getLog().getLatestConfiguration().generation();
+    }
+
+    @Override
+    public RangeDescriptor getDescriptor() {
+        return applier.getView().descriptor();
+    }
+
+    @Override
+    public @Nullable String getLeaderNodeId() {
+        return findNodeId(raft.getLeaderId());
+    }
+
+    @Override
+    public boolean isLeader() {
+        return !isClosed && raft.getLeaderRole() != null;
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        Leader leader = raft.getLeaderRole();
+        List<String> inSyncNodeIds = getDescriptor().configuration().members().stream()
+                .filter(member -> leader != null && leader.isInSync(member.replicaId()))
+                .map(Member::nodeId)
+                .toList();
+        return new ReplicaStatus(
+                getDescriptor(),
+                raft.getTerm(),
+                getLeaderNodeId(),
+                inSyncNodeIds,
+                raft.isRecovering(),
+                getAppliedIndex(),
+                applier.getStoredBytes(),
+                applier.getWriteSampler().getPairCount(),
+                evaluationNanos.sum());
+    }
+
+    @Override
+    public long[] getRecentWrittenIds() {
+        return applier.getWriteSampler().getSampledIds();
+    }
+
+    @Override
+    public @Nullable Attestation attest() {
+        if (isClosed || raft.isRecovering()) {
+            return null;
+        }
+        long generation = getCommittedGeneration();
+        IdInterval interval = getDescriptor().interval();
+        // A committed entry that is not applied yet may be a split.
+        long lastId = generation == getDescriptor().getGeneration() ? interval.lastId() : interval.firstId();
+        return new Attestation(rangeId, raft.getReplicaId(), raft.getTerm(), raft.getCommitIndex(), generation, lastId);
+    }
+
+    @Override
+    public ReadView getView() {
+        ReadView view = applier.getView();
+        return hasAppliedOwnTerm()
+                ? new ReadView(view.descriptor(), view.appliedIndex(), raft.getTerm(), view.data(), view.metadata())
+                : view;
+    }
+
+    @Override
+    public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
+        // A leader acknowledges only what it has applied, so its reads need not wait for a bulk entry in progress.
+        boolean isCurrent = hasAppliedOwnTerm()
+                && getCommittedGeneration() == getDescriptor().getGeneration();
+        long index = isCurrent ? minimumIndex : Math.max(minimumIndex, raft.getCommitIndex());
+        if (isClosed) {
+            callback.accept(null);
+        } else if (getAppliedIndex() >= index) {
+            callback.accept(getView());
+        } else {
+            viewWaiters.add(new ViewWaiter(index, loop.getNanoTime() + VIEW_TIMEOUT_NANOS, callback));
+        }
+    }
+
+    @Override
+    public void recordEvaluation(long nanos) {
+        evaluationNanos.add(nanos);
+    }
+
+    @Override
+    public void proposeWrite(Write write, WriteCallback callback) {
+        Leadership current = updateLeadership();
+        if (current == null) {
+            callback.onOutcome(Outcome.NOT_LEADER, 0);
+        } else {
+            current.proposer().proposeWrite(write, callback);
+        }
+    }
+
+    @Override
+    public void proposeSplit(long atId, Consumer<Outcome> callback) {
+        Leadership current = updateLeadership();
+        if (current == null) {
+            callback.accept(Outcome.NOT_LEADER);
+        } else {
+            current.proposer().proposeSplit(atId, current.memberChange().isActive(), callback);
+        }
+    }
+
+    @Override
+    public void changeMembers(Set<String> nodeIds, Consumer<Outcome> callback) {
+        Leadership current = updateLeadership();
+        if (current == null) {
+            callback.accept(Outcome.NOT_LEADER);
+        } else {
+            current.memberChange().request(nodeIds, callback);
+        }
+    }
+
+    @Override
+    public void transferLeadership(String nodeId) {
+        Leader leader = raft.getLeaderRole();
+        Member member = raft.getLog().getLatestConfiguration().findMember(nodeId);
+        if (leader != null && member != null) {
+            leader.transferLeadership(member.replicaId());
+            scheduleFlush();
+        }
+    }
+
+    void proposeDigestComparison() {
+        Leadership current = updateLeadership();
+        if (current != null) {
+            current.proposer().proposeDigestComparison();
+        }
+    }
+
+    void handleEnvelope(String senderNodeId, Envelope envelope) {
+        if (!persistence.isDurable()) {
+            persistence.deferUntilDurable(() -> handleEnvelope(senderNodeId, envelope));
+            return;
+        }
+        Configuration configuration = raft.getLog().getLatestConfiguration();
+        Leader leader = raft.getLeaderRole();
+        if (leader != null && configuration.hasRemoved(envelope.senderId()) && canChangeConfiguration(leader)) {
+            sendRemoval(senderNodeId);
+            return;
+        }
+        if (configuration.findMember(envelope.senderId()) == null) {
+            senderNodeIds.put(envelope.senderId(), senderNodeId);
+        }
+        // Dropping entries is the follower's backpressure: the leader sends them again after its next heartbeat.
+        if (envelope.message() instanceof RaftMessage.Append append
+                && !host.getMemory().tryReserve(countPayloadBytes(append))) {
+            if (append.isHeartbeat()) {
+                raft.handleMessage(envelope.senderId(), append.withoutEntries());
+            }
+        } else {
+            raft.handleMessage(envelope.senderId(), envelope.message());
+        }
+        scheduleFlush();
+    }
+
+    void tick(boolean isDiskStalled) {
+        raft.setCanCampaign(!isDiskStalled);
+        if (persistence.isDurable()) {
+            raft.tick();
+        }
+        if (isDiskStalled) {
+            getDescriptor().configuration().members().forEach(member -> transferLeadership(member.nodeId()));
+        }
+        scheduleFlush();
+    }
+
+    void scheduleFlush() {
+        if (!isFlushScheduled && !isClosed) {
+            isFlushScheduled = true;
+            host.scheduleFlush(this);
+        }
+    }
+
+    /** Sends, persists, applies and reports all that the inputs since the last call have made due. */
+    void flush() {
+        isFlushScheduled = false;
+        if (isClosed) {
+            return;
+        }
+        if (persistence.isDurable()) {
+            raft.flush();
+            persistence.writeChanges();
+        }
+        Leadership current = updateLeadership();
+        applier.applyThrough(raft.getLog(), raft.getCommitIndex());
+        announceChange();
+        if (current != null && !isClosed) {
+            current.proposer().acknowledgeProposals();
+            current.memberChange().advance();
+        }
+        releaseViewWaiters();
+    }
+
+    void close() {
+        isClosed = true;
+        updateLeadership();
+        releaseViewWaiters();
+    }
+
+    private static long countPayloadBytes(RaftMessage.Append append) {
+        long largestBytes = 0;
+        long totalBytes = 0;
+        for (Entry entry : append.entries()) {
+            largestBytes = Math.max(largestBytes, entry.payload().length);
+            totalBytes += entry.payload().length;
+        }
+        return largestBytes > Applier.SMALL_ENTRY_BYTES ? totalBytes : Math.min(totalBytes, Applier.SMALL_ENTRY_BYTES);
+    }
+
+    private boolean hasAppliedOwnTerm() {
+        return isLeader() && raft.getLog().getTerm(getAppliedIndex()) == raft.getTerm();
+    }
+
+    private long getCommittedGeneration() {
+        return raft.getLog().getConfigurationAt(raft.getCommitIndex()).generation();
+    }
+
+    private @Nullable Leadership updateLeadership() {
+        Leader leader = isClosed ? null : raft.getLeaderRole();
+        Leadership previous = leadership;
+        if (!Objects.equals(
+                leader, previous == null ? null : previous.proposer().getLeader())) {
+            leadership = leader == null
+                    ? null
+                    : new Leadership(
+                            new Proposer(loop, host.getMemory(), this, leader),
+                            new MemberChange(loop, this, leader, this::sendRemoval));
+            if (previous != null) {
+                previous.proposer().close();
+                previous.memberChange().finish(Outcome.NOT_LEADER);
+            }
+        }
+        return leadership;
+    }
+
+    private void handleResult(long index, RangeState.Result result) {
+        if (isClosed) {
+            return;
+        }
+        // The index of a proposal may hold another leader's entry once this replica has lost its leadership.
+        Leadership current = updateLeadership();
+        if (current != null) {
+            current.proposer().recordResult(index, result);
+        }
+        if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
+            evaluationNanos.reset();
+            host.createRightHalf(this, index, rightHalf);
+        } else if (result instanceof RangeState.Result.DigestDue(RangeVersion version) && index > openedIndex) {
+            host.compareDigests(this, index, version);
+        }
+    }
+
+    private void announceChange() {
+        ReadView view = applier.getView();
+        boolean isChanged = announcedLeaderId != raft.getLeaderId()
+                || announcedView.descriptor().getGeneration()
+                        != view.descriptor().getGeneration()
+                || !announcedView.metadata().equals(view.metadata());
+        announcedView = view;
+        announcedLeaderId = raft.getLeaderId();
+        if (isChanged) {
+            senderNodeIds
+                    .keySet()
+                    .removeIf(senderId -> view.descriptor().configuration().findMember(senderId) != null);
+            host.announceChange(this);
+        }
+    }
+
+    private void releaseViewWaiters() {
+        if (viewWaiters.isEmpty()) {
+            return;
+        }
+        List<ViewWaiter> waiters = viewWaiters;
+        viewWaiters = new ArrayList<>();
+        long nowNanos = loop.getNanoTime();
+        for (ViewWaiter waiter : waiters) {
+            if (isClosed || nowNanos - waiter.deadlineNanos() > 0) {
+                waiter.callback().accept(null);
+            } else if (getAppliedIndex() >= waiter.index()) {
+                waiter.callback().accept(getView());
+            } else {
+                viewWaiters.add(waiter);
+            }
+        }
+    }
+
+    private @Nullable String findNodeId(int replicaId) {
+        Member member = raft.getLog().getLatestConfiguration().findMember(replicaId);
+        return member == null ? senderNodeIds.get(replicaId) : member.nodeId();
+    }
+
+    private void sendRaftMessage(int recipientId, RaftMessage message) {
+        String nodeId = findNodeId(recipientId);
+        if (nodeId != null) {
+            host.getChannel().send(nodeId, new Envelope(rangeId, raft.getReplicaId(), recipientId, message));
+        }
+    }
+
+    private void sendRemoval(String nodeId) {
+        host.getTransport().send(nodeId, Transport.Lane.REPLICATION, new ReplicaRemoved(getDescriptor()));
+    }
+}

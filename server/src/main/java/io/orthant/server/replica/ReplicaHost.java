@@ -1,0 +1,506 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.storage.CorruptSegmentException;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.Configuration;
+import io.orthant.raft.HardState;
+import io.orthant.raft.Leader;
+import io.orthant.raft.Member;
+import io.orthant.raft.RaftLog;
+import io.orthant.raft.RaftNode;
+import io.orthant.raft.StateLoss;
+import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.DigestReport;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
+import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
+import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.StoreLoader.StoredNode;
+import io.orthant.server.replica.StoreLoader.StoredReplica;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
+import io.orthant.server.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts, drives, creates and deletes the replicas of a node. A replica comes into being in three ways only: the founding
+ * of the cluster, a split of a local replica, or a snapshot. A Raft message never creates one.
+ */
+public final class ReplicaHost implements LocalReplicas {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
+
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int TICKS_PER_SECOND = 20;
+    /** How long a starting node waits for peers that might know of a rollback; later evidence still counts. */
+    private static final int PEER_CHECK_TICKS = 30;
+    /** Far above the fsync of a busy disk, and within the 2 s for which writes may stall. */
+    private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Environment environment;
+    private final Transport transport;
+    private final boolean acceptsDataLoss;
+    private final MemoryBudget memory;
+    private final Checkpointer checkpointer;
+    private final SnapshotSender snapshotSender;
+    private final SnapshotReceiver snapshotReceiver;
+    private final IntegrityChecker integrityChecker;
+    private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
+    private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
+    private final List<Runnable> startTasks = new ArrayList<>();
+    private List<Replica> flushQueue = new ArrayList<>();
+    private @Nullable NodeStore store;
+    private @Nullable RaftChannel channel;
+    private @Nullable ReplicaMetrics metrics;
+    private boolean isStarted;
+    private long tickCount;
+
+    /** @param acceptsDataLoss lets a range that lost two replicas continue from the newest log that is left */
+    public ReplicaHost(Environment environment, Transport transport, boolean acceptsDataLoss) {
+        this.environment = environment;
+        this.transport = transport;
+        this.acceptsDataLoss = acceptsDataLoss;
+        memory = new MemoryBudget(environment.heapBytes());
+        checkpointer = new Checkpointer(this, environment, memory);
+        snapshotSender = new SnapshotSender(environment, transport, checkpointer);
+        snapshotReceiver = new SnapshotReceiver(this, environment);
+        integrityChecker = new IntegrityChecker(this, environment);
+    }
+
+    /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
+    public void start() {
+        transport.register(RaftFrame.class, (nodeId, frame) -> {
+            if (channel != null) {
+                channel.handleFrame(nodeId, frame);
+            }
+        });
+        registerHandler(ReplicaMissing.class, this::handleMissingReplica);
+        registerHandler(ReplicaRemoved.class, (_, removal) -> removeIfObsolete(removal.descriptor()));
+        registerHandler(SnapshotOffer.class, snapshotReceiver::handleOffer);
+        registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
+        registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
+        registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
+        transport.addDisconnectListener(this::suspectLeader);
+        environment.workers().execute(Priority.BACKGROUND, () -> {
+            try {
+                StoredNode stored = StoreLoader.load(environment.disk(), environment.nodeId());
+                environment.loop().execute(() -> openStore(stored));
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
+            }
+        });
+    }
+
+    @Override
+    public Collection<Replica> getReplicas() {
+        return isStarted ? replicas.values() : List.of();
+    }
+
+    @Override
+    public @Nullable Replica findReplica(long rangeId) {
+        return isStarted ? replicas.get(rangeId) : null;
+    }
+
+    @Override
+    public @Nullable Replica findReplicaContaining(long userId) {
+        Map.Entry<Long, Replica> floor = replicas.floorEntry(RangeDescriptor.toRangeId(userId));
+        return isStarted
+                        && floor != null
+                        && floor.getValue().getDescriptor().interval().contains(userId)
+                ? floor.getValue()
+                : null;
+    }
+
+    @Override
+    public boolean isStarted() {
+        return isStarted;
+    }
+
+    @Override
+    public void foundCluster(Runnable onDurable) {
+        if (!isStarted) {
+            startTasks.add(() -> foundCluster(onDurable));
+            return;
+        }
+        Configuration configuration = Configuration.ofFounder(environment.nodeId());
+        for (IdInterval interval : List.of(RangeDescriptor.SYSTEM_INTERVAL, IdInterval.ALL)) {
+            RangeImage image = RangeImage.createEmpty(new RangeDescriptor(interval, configuration));
+            long rangeId = image.descriptor().getRangeId();
+            if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
+                throw new IllegalStateException("node " + environment.nodeId() + " already has range " + rangeId);
+            }
+            Replica replica = createReplica(1, RangeState.open(image, List.of()), 0, StateLoss.NONE);
+            replica.getPersistence().writeImage(image, List.of());
+            replica.getRaft().campaign();
+        }
+        getStore().writeNodeImage(onDurable);
+    }
+
+    @Override
+    public void removeIfObsolete(RangeDescriptor descriptor) {
+        Replica replica = findReplica(descriptor.getRangeId());
+        if (replica != null
+                && descriptor.configuration().hasRemoved(replica.getRaft().getReplicaId())
+                && !replica.hasUnfinishedSplit()) {
+            LOGGER.debug("Deleting the removed replica of range {}", descriptor.interval());
+            recordSkippedSplit(replica, descriptor);
+            deleteReplica(replica, false);
+        }
+    }
+
+    @Override
+    public void addChangeListener(Consumer<LocalReplica> listener) {
+        changeListeners.add(listener);
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    MemoryBudget getMemory() {
+        return memory;
+    }
+
+    NodeStore getStore() {
+        return Objects.requireNonNull(store);
+    }
+
+    RaftChannel getChannel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    void scheduleFlush(Replica replica) {
+        if (flushQueue.isEmpty() && isStarted) {
+            environment.loop().execute(this::flush);
+        }
+        flushQueue.add(replica);
+    }
+
+    void announceChange(Replica replica) {
+        changeListeners.forEach(listener -> listener.accept(replica));
+    }
+
+    void announceImage(Replica replica) {
+        snapshotSender.handleNewImage(replica);
+    }
+
+    void compareDigests(Replica replica, long index, RangeVersion version) {
+        integrityChecker.computeDigest(replica, index, version);
+    }
+
+    /** A replay after a restart finds that the right half exists, or that it has been removed or lost since. */
+    void createRightHalf(Replica parent, long splitIndex, RangeState state) {
+        RangeImage image = state.createImage();
+        long rangeId = image.descriptor().getRangeId();
+        if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
+            return;
+        }
+        RaftNode parentRaft = parent.getRaft();
+        Replica replica =
+                createReplica(parentRaft.getReplicaId(), state, image.term(), parentRaft.getStateLossAt(splitIndex));
+        parent.getPersistence().addRightHalf(replica.getPersistence());
+        checkpointer.requestCheckpoint(replica);
+        if (parent.isLeader()) {
+            replica.getRaft().campaign();
+        }
+    }
+
+    /** Returns whether {@code offer} is addressed to this node, brings it forward, and overlaps no other replica. */
+    boolean needsSnapshot(SnapshotOffer offer) {
+        RangeImage image = offer.image();
+        RangeDescriptor descriptor = image.descriptor();
+        removeIfObsolete(descriptor);
+        Replica replica = replicas.get(descriptor.getRangeId());
+        boolean hasOverlap = replicas.values().stream()
+                .anyMatch(other -> other.getRangeId() != descriptor.getRangeId()
+                        && other.getDescriptor().interval().overlaps(descriptor.interval()));
+        if (hasOverlap || getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
+            return false;
+        }
+        if (replica == null) {
+            return true;
+        }
+        replica.scheduleFlush();
+        return replica.getRaft().getReplicaId() == offer.recipientId()
+                && replica.getPersistence().isDurable()
+                && !replica.hasUnfinishedSplit()
+                && replica.getRaft().offerSnapshot(offer.senderTerm(), image.index(), image.term());
+    }
+
+    /** Tells {@code callback} whether the files of {@code state} are in use now. */
+    void installSnapshot(SnapshotOffer offer, RangeState state, Consumer<Boolean> callback) {
+        RangeDescriptor descriptor = offer.image().descriptor();
+        List<SegmentFile> files = state.getStore().getFiles();
+        RangeImage image = offer.image().withFiles(files);
+        Replica existing = replicas.get(descriptor.getRangeId());
+        if (existing == null) {
+            boolean isNeeded = needsSnapshot(offer);
+            if (isNeeded) {
+                // Unless the opposite is proved, a replica with this ID may have been on a disk that is gone.
+                boolean isNew = getStore().takeSkippedSplit(descriptor, offer.recipientId());
+                createReplica(
+                                offer.recipientId(),
+                                state,
+                                offer.senderTerm(),
+                                isNew ? StateLoss.NONE : StateLoss.CERTAIN)
+                        .getPersistence()
+                        .writeImage(image, files);
+                getStore().writeNodeImage(() -> {});
+            }
+            callback.accept(isNeeded);
+            return;
+        }
+        existing.getApplier().runExclusively(_ -> {
+            boolean isNeeded = needsSnapshot(offer) && !existing.isClosed();
+            if (isNeeded) {
+                recordSkippedSplit(existing, descriptor);
+                existing.getRaft().restoreSnapshot(image.index(), image.term(), descriptor.configuration());
+                existing.getApplier().replaceState(state);
+                existing.getPersistence().writeImage(image, files);
+                getStore().writeNodeImage(() -> {});
+            }
+            callback.accept(isNeeded);
+        });
+    }
+
+    void discardReplicasUsing(CorruptSegmentException corruption) {
+        for (Replica replica : List.copyOf(replicas.values())) {
+            if (replica.getPersistence().getFiles().stream()
+                    .anyMatch(file -> file.getName().equals(corruption.getFileName()))) {
+                discardReplica(replica, String.valueOf(corruption.getMessage()));
+            }
+        }
+    }
+
+    /** Deletes a damaged replica; its peers then rebuild it by snapshot. */
+    void discardReplica(Replica replica, String reason) {
+        String message = "The replica of range " + replica.getDescriptor().interval() + " is damaged: " + reason;
+        if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
+            environment.fatalErrorHandler().accept(new IllegalStateException(message));
+        } else {
+            LOGGER.error("{}; it will be rebuilt", message);
+            environment.metrics().counter("orthant.replica.damaged").increment();
+            deleteReplica(replica, true);
+        }
+    }
+
+    private <M extends Record> void registerHandler(Class<M> messageType, Transport.Handler<M> handler) {
+        transport.register(messageType, (nodeId, message) -> {
+            if (isStarted) {
+                handler.handleMessage(nodeId, message);
+            }
+        });
+    }
+
+    /** Writes the whole state as the first batch of a new log file, which makes all that was read durable. */
+    private void openStore(StoredNode stored) {
+        NodeStore opened = new NodeStore(environment, stored, replicas.values());
+        store = opened;
+        for (StoredReplica storedReplica : stored.replicas()) {
+            RangeState state = storedReplica.state;
+            long rangeId = storedReplica.image.descriptor().getRangeId();
+            if (state == null) {
+                opened.addTombstone(rangeId, storedReplica.replicaId, true);
+            } else {
+                replicas.put(
+                        rangeId,
+                        new Replica(this, storedReplica.replicaId, state, storedReplica.log, storedReplica.hardState));
+            }
+        }
+        if (stored.log().isCopy()) {
+            LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
+            beginRecovery(StateLoss.SUSPECTED);
+        }
+        for (StoredReplica storedReplica : stored.replicas()) {
+            Replica replica = replicas.get(storedReplica.image.descriptor().getRangeId());
+            if (replica != null) {
+                replica.getPersistence()
+                        .writeImage(
+                                storedReplica.image, replica.getPersistence().getFiles());
+            }
+        }
+        opened.writeNodeImage(this::openChannel);
+    }
+
+    private void openChannel() {
+        RaftChannel.Listener listener = new RaftChannel.Listener() {
+            @Override
+            public void onRollback(String witnessNodeId) {
+                LOGGER.warn("Node {} has seen a later state of this disk; catching up first", witnessNodeId);
+                beginRecovery(StateLoss.CERTAIN);
+                replicas.values().stream()
+                        .map(Replica::getPersistence)
+                        .filter(persistence -> persistence.getImage() != null)
+                        .forEach(ReplicaPersistence::writeChanges);
+                getStore().writeNodeImage(() -> {});
+            }
+
+            @Override
+            public void onEnvelope(String senderNodeId, Envelope envelope) {
+                if (isStarted) {
+                    handleEnvelope(senderNodeId, envelope);
+                }
+            }
+        };
+        channel = new RaftChannel(
+                transport,
+                getStore().getRollbackDetector(),
+                environment.random().nextLong() | 1,
+                listener);
+        checkPeers(0);
+    }
+
+    private void checkPeers(int attempt) {
+        Set<String> peerNodeIds = new TreeSet<>();
+        for (Replica replica : replicas.values()) {
+            replica.getRaft()
+                    .getLog()
+                    .getLatestConfiguration()
+                    .members()
+                    .forEach(member -> peerNodeIds.add(member.nodeId()));
+        }
+        peerNodeIds.remove(environment.nodeId());
+        peerNodeIds.removeIf(getChannel()::verifyPeer);
+        if (!peerNodeIds.isEmpty() && attempt < PEER_CHECK_TICKS) {
+            environment.loop().schedule(TICK_NANOS, () -> checkPeers(attempt + 1));
+            return;
+        }
+        isStarted = true;
+        metrics = new ReplicaMetrics(environment.metrics());
+        for (Replica replica : List.copyOf(replicas.values())) {
+            if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
+                replica.getRaft().campaign();
+            }
+            announceChange(replica);
+        }
+        environment.loop().execute(this::flush);
+        environment.loop().repeat(TICK_NANOS, this::tick);
+        integrityChecker.start();
+        startTasks.forEach(Runnable::run);
+    }
+
+    private void beginRecovery(StateLoss evidence) {
+        getStore().clearSkippedSplits();
+        for (Replica replica : replicas.values()) {
+            replica.getRaft().beginRecovery(evidence);
+            replica.scheduleFlush();
+        }
+    }
+
+    private void tick() {
+        boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
+        for (Replica replica : replicas.values()) {
+            if (acceptsDataLoss) {
+                replica.getRaft().acceptStateLoss();
+            }
+            replica.tick(isDiskStalled);
+        }
+        snapshotSender.tick(replicas.values());
+        checkpointer.startCheckpoints();
+        if (tickCount++ % TICKS_PER_SECOND == 0) {
+            getStore().writePeerPositions();
+            memory.checkFreeDiskSpace(environment);
+            Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
+        }
+    }
+
+    private void flush() {
+        List<Replica> flushed = flushQueue;
+        flushQueue = new ArrayList<>();
+        flushed.forEach(Replica::flush);
+        getChannel().flush();
+    }
+
+    private void handleEnvelope(String senderNodeId, Envelope envelope) {
+        long rangeId = envelope.rangeId();
+        Replica replica = replicas.get(rangeId);
+        if (replica != null && replica.getRaft().getReplicaId() == envelope.recipientId()) {
+            replica.handleEnvelope(senderNodeId, envelope);
+            return;
+        }
+        // The right half of a split that this node has yet to apply needs no snapshot.
+        boolean isSplitPending = replica == null
+                && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
+                && findReplicaContaining(rangeId << IdInterval.CHUNK_BITS) != null;
+        if (!isSplitPending && !getStore().isRemoved(rangeId, envelope.recipientId())) {
+            transport.send(
+                    senderNodeId, Transport.Lane.REPLICATION, new ReplicaMissing(rangeId, envelope.recipientId()));
+        }
+    }
+
+    private void handleMissingReplica(String nodeId, ReplicaMissing missing) {
+        Replica replica = replicas.get(missing.rangeId());
+        Member member =
+                replica == null ? null : replica.getDescriptor().configuration().findMember(missing.replicaId());
+        if (replica != null && member != null && member.nodeId().equals(nodeId)) {
+            Leader leader = replica.getRaft().getLeaderRole();
+            if (leader != null) {
+                leader.handleMissingReplica(member.replicaId());
+            }
+            snapshotSender.offerSnapshot(replica, member);
+        }
+    }
+
+    private void suspectLeader(String nodeId) {
+        for (Replica replica : getReplicas()) {
+            if (nodeId.equals(replica.getLeaderNodeId())) {
+                replica.getRaft().suspectLeader();
+            }
+        }
+    }
+
+    private Replica createReplica(int replicaId, RangeState state, long term, StateLoss stateLoss) {
+        RangeImage image = state.createImage();
+        RaftLog log =
+                new RaftLog(image.index(), image.term(), image.descriptor().configuration());
+        Replica replica =
+                new Replica(this, replicaId, state, log, HardState.createInitial(term, image.index(), stateLoss));
+        replicas.put(replica.getRangeId(), replica);
+        environment.loop().execute(() -> {
+            if (!replica.isClosed()) {
+                announceChange(replica);
+            }
+        });
+        return replica;
+    }
+
+    /** Notes the IDs that {@code replica} gives up without having applied the split that {@code newer} reflects. */
+    private void recordSkippedSplit(Replica replica, RangeDescriptor newer) {
+        long lastId = replica.getDescriptor().interval().lastId();
+        RaftNode raft = replica.getRaft();
+        if (newer.interval().lastId() < lastId
+                && raft.getStateLossAt(replica.getAppliedIndex() + 1) == StateLoss.NONE) {
+            getStore().addSkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
+        }
+    }
+
+    private void deleteReplica(Replica replica, boolean isDamaged) {
+        replicas.remove(replica.getRangeId());
+        getStore().addTombstone(replica.getRangeId(), replica.getRaft().getReplicaId(), isDamaged);
+        replica.getPersistence().delete(isDamaged);
+        getStore().writeNodeImage(() -> {});
+        replica.close();
+    }
+}

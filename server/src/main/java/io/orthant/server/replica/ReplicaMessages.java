@@ -1,0 +1,46 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.RaftMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the replicas of different nodes. */
+public final class ReplicaMessages {
+    public static final List<Class<? extends Record>> TYPES = List.of(
+            RaftFrame.class,
+            ReplicaMissing.class,
+            ReplicaRemoved.class,
+            SnapshotOffer.class,
+            ChunkRequest.class,
+            ChunkResponse.class,
+            DigestReport.class);
+
+    /**
+     * The Raft messages of all ranges from one node to another, with the evidence that reveals a rolled-back disk.
+     *
+     * @param position the sender's durable log position; 0 until the recipient has echoed {@code bootId}
+     * @param seenPosition the highest position that the sender has seen of the recipient
+     */
+    public record RaftFrame(
+            long bootId, long echoedBootId, long position, long seenPosition, List<Envelope> envelopes) {}
+
+    public record Envelope(long rangeId, int senderId, int recipientId, RaftMessage message) {}
+
+    /** The sender has no such replica and needs a snapshot. */
+    public record ReplicaMissing(long rangeId, int replicaId) {}
+
+    /** {@code descriptor} is acknowledged, and the recipient is not one of its members. */
+    public record ReplicaRemoved(RangeDescriptor descriptor) {}
+
+    /** The recipient may fetch the files of {@code image}. */
+    public record SnapshotOffer(int recipientId, long senderTerm, RangeImage image) {}
+
+    public record ChunkRequest(long transferId, String fileName, long offset) {}
+
+    /** {@code bytes} is null if the sender no longer has the file. */
+    public record ChunkResponse(long transferId, String fileName, long offset, byte @Nullable [] bytes) {}
+
+    public record DigestReport(long rangeId, long index, int replicaId, long digest) {}
+
+    private ReplicaMessages() {}
+}

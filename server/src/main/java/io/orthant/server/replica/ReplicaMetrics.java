@@ -1,0 +1,37 @@
+package io.orthant.server.replica;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Gauges of the node's replicas. The event loop updates them; any thread reads them. */
+final class ReplicaMetrics {
+    private final AtomicLong replicaCount = new AtomicLong();
+    private final AtomicLong leaderCount = new AtomicLong();
+    private final AtomicLong recoveringCount = new AtomicLong();
+    private final AtomicLong leaderlessCount = new AtomicLong();
+    private final AtomicLong segmentBytes = new AtomicLong();
+    private final AtomicLong dirtyBytes = new AtomicLong();
+
+    ReplicaMetrics(MeterRegistry registry) {
+        registry.gauge("orthant.replicas", replicaCount);
+        registry.gauge("orthant.replicas.leading", leaderCount);
+        registry.gauge("orthant.replicas.recovering", recoveringCount);
+        registry.gauge("orthant.replicas.leaderless", leaderlessCount);
+        registry.gauge("orthant.segment.bytes", segmentBytes);
+        registry.gauge("orthant.dirty.bytes", dirtyBytes);
+    }
+
+    void update(Collection<Replica> replicas, NodeStore store, MemoryBudget memory) {
+        replicaCount.set(replicas.size());
+        leaderCount.set(replicas.stream().filter(Replica::isLeader).count());
+        recoveringCount.set(replicas.stream()
+                .filter(replica -> replica.getRaft().isRecovering())
+                .count());
+        leaderlessCount.set(replicas.stream()
+                .filter(replica -> replica.getRaft().getLeaderId() == 0)
+                .count());
+        segmentBytes.set(store.getSegmentFiles().getTotalBytes());
+        dirtyBytes.set(memory.getUsedBytes());
+    }
+}

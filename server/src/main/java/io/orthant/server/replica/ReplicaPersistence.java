@@ -1,0 +1,113 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.LogWrite;
+import io.orthant.raft.RaftNode;
+import io.orthant.server.replica.LogRecords.ReplicaDeletion;
+import io.orthant.server.replica.LogRecords.ReplicaImage;
+import io.orthant.server.replica.LogRecords.ReplicaWrite;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's footprint on disk: its latest image in the shared log, the writes since, and the files of that image. */
+final class ReplicaPersistence {
+    /** A right half waits milliseconds for its first image, and Raft repeats whatever is dropped beyond this. */
+    private static final int MAX_DEFERRED_COUNT = 16;
+
+    private final NodeStore store;
+    private final long rangeId;
+    private final RaftNode raft;
+    private final Runnable onWriteDurable;
+    private final List<Runnable> deferredTasks = new ArrayList<>();
+    /** Right halves that exist on disk only as this replica's image plus its split entries. */
+    private final List<ReplicaPersistence> rightHalves = new ArrayList<>();
+
+    private List<SegmentFile> files;
+    private @Nullable RangeImage image;
+    private long imageFileNumber = Long.MAX_VALUE;
+    private boolean isDurable;
+
+    ReplicaPersistence(NodeStore store, long rangeId, RaftNode raft, RangeState state, Runnable onWriteDurable) {
+        this.store = store;
+        this.rangeId = rangeId;
+        this.raft = raft;
+        this.onWriteDurable = onWriteDurable;
+        files = state.getStore().getFiles();
+        store.getSegmentFiles().retain(files);
+    }
+
+    /** Until its first image is durable a replica serves reads but takes no part in Raft. */
+    boolean isDurable() {
+        return isDurable;
+    }
+
+    @Nullable
+    RangeImage getImage() {
+        return image;
+    }
+
+    long getImageIndex() {
+        return image == null ? raft.getLog().getBaseIndex() : image.index();
+    }
+
+    long getImageFileNumber() {
+        return imageFileNumber;
+    }
+
+    List<SegmentFile> getFiles() {
+        return files;
+    }
+
+    void deferUntilDurable(Runnable task) {
+        if (deferredTasks.size() < MAX_DEFERRED_COUNT) {
+            deferredTasks.add(task);
+        }
+    }
+
+    void addRightHalf(ReplicaPersistence rightHalf) {
+        rightHalves.add(rightHalf);
+    }
+
+    /** While this holds, a newer image or a deletion of this replica could lose the right half in a crash. */
+    boolean hasVolatileRightHalf() {
+        rightHalves.removeIf(rightHalf -> rightHalf.imageFileNumber != Long.MAX_VALUE);
+        return !rightHalves.isEmpty();
+    }
+
+    void writeChanges() {
+        LogWrite write = raft.beginWrite();
+        if (write != null) {
+            store.append(new ReplicaWrite(rangeId, write), this::finishWrite);
+        }
+    }
+
+    /** Logs {@code newImage} with the entries after it; {@code newFiles} are its files. */
+    void writeImage(RangeImage newImage, List<SegmentFile> newFiles) {
+        List<SegmentFile> oldFiles = files;
+        store.getSegmentFiles().retain(newFiles);
+        files = newFiles;
+        image = newImage;
+        imageFileNumber = store.getLogFileNumber();
+        store.append(new ReplicaImage(raft.getReplicaId(), newImage, raft.beginFullWrite(newImage.index())), () -> {
+            store.getSegmentFiles().release(oldFiles, false);
+            finishWrite();
+            if (!isDurable) {
+                isDurable = true;
+                deferredTasks.forEach(Runnable::run);
+                deferredTasks.clear();
+            }
+        });
+    }
+
+    /** @param isDamaged keeps the files under another name, in case no other replica is intact either */
+    void delete(boolean isDamaged) {
+        imageFileNumber = store.getLogFileNumber();
+        store.append(new ReplicaDeletion(rangeId), () -> store.getSegmentFiles().release(files, isDamaged));
+    }
+
+    private void finishWrite() {
+        raft.finishWrite();
+        onWriteDurable.run();
+    }
+}

@@ -1,0 +1,186 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.server.replica.RangeImage.StoredFile;
+import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.Workers.Priority;
+import io.orthant.server.transport.Transport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the files of offered images, one chunk in flight per transfer, at a limited rate. */
+final class SnapshotReceiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+    /** Enough to overlap the round trips and fsyncs of small ranges. */
+    private static final int MAX_TRANSFER_COUNT = 4;
+    /** 125 MB/s for the node: a range of 100 MB moves in about a second, at a fraction of one core. */
+    private static final long NANOS_PER_BYTE = 8;
+
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MAX_RETRY_COUNT = 6;
+
+    private final ReplicaHost host;
+    private final Environment environment;
+    private final Map<Long, Transfer> transfers = new TreeMap<>();
+    private long nextRequestNanos;
+
+    SnapshotReceiver(ReplicaHost host, Environment environment) {
+        this.host = host;
+        this.environment = environment;
+        nextRequestNanos = environment.loop().getNanoTime();
+    }
+
+    void handleOffer(String senderNodeId, SnapshotOffer offer) {
+        long rangeId = offer.image().descriptor().getRangeId();
+        if (!transfers.containsKey(rangeId) && transfers.size() < MAX_TRANSFER_COUNT && host.needsSnapshot(offer)) {
+            Transfer transfer = new Transfer(senderNodeId, offer);
+            transfers.put(rangeId, transfer);
+            transfer.advance();
+        }
+    }
+
+    void handleChunk(ChunkResponse response) {
+        for (Transfer transfer : List.copyOf(transfers.values())) {
+            if (transfer.transferId == response.transferId()) {
+                transfer.handleChunk(response);
+            }
+        }
+    }
+
+    private interface FileTask {
+        void run() throws IOException;
+    }
+
+    /** The loop and one worker task at a time take turns with its fields. */
+    private final class Transfer {
+        final long transferId = environment.random().nextLong();
+        private final String senderNodeId;
+        private final SnapshotOffer offer;
+        private final long rangeId;
+        private final List<String> localNames = new ArrayList<>();
+        private final List<SegmentFile> files = new ArrayList<>();
+        private Disk.@Nullable OutputFile output;
+        private @Nullable RangeState state;
+        private long offset;
+        private @Nullable ChunkRequest request;
+        private EventLoop.@Nullable Timer retryTimer;
+
+        Transfer(String senderNodeId, SnapshotOffer offer) {
+            this.senderNodeId = senderNodeId;
+            this.offer = offer;
+            rangeId = offer.image().descriptor().getRangeId();
+            offer.image()
+                    .files()
+                    .forEach(_ ->
+                            localNames.add(host.getStore().getSegmentFiles().createName(rangeId)));
+        }
+
+        void advance() {
+            if (state != null) {
+                host.installSnapshot(offer, state, this::finish);
+            } else if (files.size() == localNames.size()) {
+                runOnWorker(() -> state = RangeState.open(offer.image(), files));
+            } else {
+                request = new ChunkRequest(transferId, getCurrentFile().name(), offset);
+                long delayNanos =
+                        Math.max(0, nextRequestNanos - environment.loop().getNanoTime());
+                retryTimer = environment.loop().schedule(delayNanos, () -> sendRequest(0));
+            }
+        }
+
+        void handleChunk(ChunkResponse response) {
+            if (!new ChunkRequest(transferId, response.fileName(), response.offset()).equals(request)) {
+                return;
+            }
+            request = null;
+            Objects.requireNonNull(retryTimer).cancel();
+            byte[] bytes = response.bytes();
+            if (bytes == null || bytes.length == 0) {
+                finish(false);
+                return;
+            }
+            long nowNanos = environment.loop().getNanoTime();
+            nextRequestNanos = nowNanos + Math.max(0, nextRequestNanos - nowNanos) + bytes.length * NANOS_PER_BYTE;
+            environment.metrics().counter("orthant.snapshot.received.bytes").increment(bytes.length);
+            runOnWorker(() -> writeChunk(bytes));
+        }
+
+        private StoredFile getCurrentFile() {
+            return offer.image().files().get(files.size());
+        }
+
+        private void sendRequest(int retryCount) {
+            if (retryCount > MAX_RETRY_COUNT) {
+                finish(false);
+                return;
+            }
+            host.getTransport().send(senderNodeId, Transport.Lane.BULK, Objects.requireNonNull(request));
+            retryTimer = environment.loop().schedule(RETRY_NANOS, () -> sendRequest(retryCount + 1));
+        }
+
+        private void writeChunk(byte[] bytes) throws IOException {
+            String name = localNames.get(files.size());
+            Disk.OutputFile file = output == null ? environment.disk().createFile(name) : output;
+            output = file;
+            for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+                file.write(buffer);
+            }
+            offset += bytes.length;
+            if (offset >= getCurrentFile().size()) {
+                file.sync();
+                closeOutput();
+                files.add(SegmentFile.open(name, environment.disk().mapFile(name)));
+                offset = 0;
+            }
+        }
+
+        private void closeOutput() throws IOException {
+            Disk.OutputFile file = output;
+            output = null;
+            if (file != null) {
+                file.close();
+            }
+        }
+
+        private void runOnWorker(FileTask task) {
+            environment.workers().execute(Priority.BACKGROUND, () -> {
+                try {
+                    task.run();
+                    environment.loop().execute(this::advance);
+                } catch (IOException e) {
+                    LOGGER.warn(
+                            "Cannot store the snapshot of range {} from {}: {}", rangeId, senderNodeId, e.toString());
+                    environment.loop().execute(() -> finish(false));
+                }
+            });
+        }
+
+        private void finish(boolean isInstalled) {
+            transfers.remove(rangeId);
+            if (isInstalled) {
+                return;
+            }
+            try {
+                closeOutput();
+            } catch (IOException e) {
+                LOGGER.warn("Cannot close a snapshot file of range {}: {}", rangeId, e.toString());
+            }
+            localNames.forEach(name -> host.getStore().getSegmentFiles().removeFile(name, false));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.Leader;
+import io.orthant.raft.Member;
+import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
+import io.orthant.server.transport.Transport;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers images to members that lack a replica or its log, and serves their files. An image is committed state, so a
+ * replica that does not lead may send it too; without that, a member that missed a split could never vote for a leader.
+ */
+final class SnapshotSender {
+    /** A chunk is a few milliseconds of a machine's bandwidth, so it does not delay counts noticeably. */
+    private static final int CHUNK_BYTES = 1 << 20;
+    /** Longer than the receiver's timeout. */
+    private static final long PIN_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** A receiver that is busy or fetching ignores offers, so repeating them sooner gains little. */
+    private static final long OFFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private record Recipient(long rangeId, Member member) {}
+
+    /** Keeps a file readable while a transfer uses it, even if a compaction deletes it. */
+    private record Pin(SegmentFile file, long usedNanos) {}
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Checkpointer checkpointer;
+    private final Map<String, Pin> pins = new HashMap<>();
+    private final Map<Recipient, Long> offerNanos = new HashMap<>();
+    private final Map<Long, Set<Member>> waitingForImage = new HashMap<>();
+
+    SnapshotSender(Environment environment, Transport transport, Checkpointer checkpointer) {
+        this.environment = environment;
+        this.transport = transport;
+        this.checkpointer = checkpointer;
+    }
+
+    void tick(Collection<Replica> replicas) {
+        long nowNanos = environment.loop().getNanoTime();
+        pins.values().removeIf(pin -> nowNanos - pin.usedNanos() > PIN_NANOS);
+        offerNanos.values().removeIf(nanos -> nowNanos - nanos > OFFER_INTERVAL_NANOS);
+        for (Replica replica : replicas) {
+            Leader leader = replica.getRaft().getLeaderRole();
+            for (Member member : replica.getDescriptor().configuration().members()) {
+                if (leader != null && leader.needsSnapshot(member.replicaId())) {
+                    offerSnapshot(replica, member);
+                }
+            }
+        }
+    }
+
+    /** {@code member} belongs to the replica's applied configuration. */
+    void offerSnapshot(Replica replica, Member member) {
+        RangeImage image = replica.getPersistence().getImage();
+        // An image from before a split could overlap the recipient's other replicas, and an older one may not name it.
+        if (image == null
+                || image.descriptor().getGeneration() != replica.getDescriptor().getGeneration()) {
+            waitingForImage
+                    .computeIfAbsent(replica.getRangeId(), _ -> new LinkedHashSet<>())
+                    .add(member);
+            checkpointer.requestCheckpoint(replica);
+        } else {
+            sendOffer(replica, image, member);
+        }
+    }
+
+    void handleNewImage(Replica replica) {
+        RangeImage image = Objects.requireNonNull(replica.getPersistence().getImage());
+        for (Member member :
+                Objects.requireNonNullElse(waitingForImage.remove(replica.getRangeId()), Set.<Member>of())) {
+            if (image.descriptor().configuration().findMember(member.replicaId()) != null) {
+                sendOffer(replica, image, member);
+            }
+        }
+    }
+
+    void handleChunkRequest(String nodeId, ChunkRequest request) {
+        Pin pin = pins.get(request.fileName());
+        long offset = request.offset();
+        if (pin == null || offset < 0 || offset > pin.file().getContent().byteSize()) {
+            sendChunk(nodeId, request, null);
+            return;
+        }
+        // The receiver fetches the files one after another, so a request keeps those of the same range alive too.
+        long nowNanos = environment.loop().getNanoTime();
+        pins.replaceAll((_, other) -> other.usedNanos() == pin.usedNanos() ? new Pin(other.file(), nowNanos) : other);
+        MemorySegment content = pin.file().getContent();
+        environment.workers().execute(Priority.BULK, () -> {
+            byte[] bytes = content.asSlice(offset, Math.min(CHUNK_BYTES, content.byteSize() - offset))
+                    .toArray(ValueLayout.JAVA_BYTE);
+            environment.loop().execute(() -> sendChunk(nodeId, request, bytes));
+        });
+    }
+
+    private void sendOffer(Replica replica, RangeImage image, Member member) {
+        long nowNanos = environment.loop().getNanoTime();
+        if (offerNanos.putIfAbsent(new Recipient(replica.getRangeId(), member), nowNanos) != null) {
+            return;
+        }
+        replica.getPersistence().getFiles().forEach(file -> pins.put(file.getName(), new Pin(file, nowNanos)));
+        transport.send(
+                member.nodeId(),
+                Transport.Lane.BULK,
+                new SnapshotOffer(member.replicaId(), replica.getRaft().getTerm(), image));
+    }
+
+    private void sendChunk(String nodeId, ChunkRequest request, byte @Nullable [] bytes) {
+        transport.send(
+                nodeId,
+                Transport.Lane.BULK,
+                new ChunkResponse(request.transferId(), request.fileName(), request.offset(), bytes));
+    }
+}

@@ -1,0 +1,172 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.storage.CorruptSegmentException;
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.HardState;
+import io.orthant.raft.LogWrite;
+import io.orthant.raft.RaftLog;
+import io.orthant.server.replica.LogRecords.NodeImage;
+import io.orthant.server.replica.LogRecords.PeerPositions;
+import io.orthant.server.replica.LogRecords.ReplicaDeletion;
+import io.orthant.server.replica.LogRecords.ReplicaImage;
+import io.orthant.server.replica.LogRecords.ReplicaWrite;
+import io.orthant.server.runtime.Disk;
+import io.orthant.server.wal.CorruptLogException;
+import io.orthant.server.wal.LogReader;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Rebuilds a node's replicas from its log and verifies their files at start-up. It blocks. */
+final class StoreLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreLoader.class);
+
+    static final class StoredReplica {
+        final int replicaId;
+        final RangeImage image;
+        final RaftLog log;
+        HardState hardState;
+        /** Null if a file is missing or damaged. */
+        @Nullable
+        RangeState state;
+
+        StoredReplica(ReplicaImage stored) {
+            replicaId = stored.replicaId();
+            image = stored.image();
+            log = new RaftLog(image.index(), image.term(), image.descriptor().configuration());
+            hardState = stored.write().hardState();
+            replay(stored.write());
+        }
+
+        void replay(LogWrite write) {
+            hardState = write.hardState();
+            log.replaceSuffix(write.firstIndex(), write.entries());
+        }
+    }
+
+    /** @param nodeImage null on an empty disk */
+    record StoredNode(LogReader.Content log, @Nullable NodeImage nodeImage, Collection<StoredReplica> replicas) {}
+
+    private final Disk disk;
+    private final Map<Long, StoredReplica> replicas = new TreeMap<>();
+    private final Map<String, Long> peerPositions = new TreeMap<>();
+    private final Map<String, SegmentFile> openFiles = new HashMap<>();
+    private @Nullable NodeImage nodeImage;
+
+    private StoreLoader(Disk disk) {
+        this.disk = disk;
+    }
+
+    static StoredNode load(Disk disk, String nodeId) throws IOException {
+        return new StoreLoader(disk).loadNode(nodeId);
+    }
+
+    private StoredNode loadNode(String nodeId) throws IOException {
+        LogReader.Content log = readLogOrQuarantine();
+        log.records().forEach(bytes -> replay(LogRecords.CODEC.decode(bytes)));
+        NodeImage image = nodeImage;
+        if (image != null && !image.nodeId().equals(nodeId)) {
+            throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
+        }
+        Set<String> intactNames = new HashSet<>();
+        Set<String> damagedNames = new HashSet<>();
+        for (StoredReplica replica : replicas.values()) {
+            replica.state = openState(replica);
+            replica.image
+                    .files()
+                    .forEach(file -> (replica.state == null ? damagedNames : intactNames).add(file.name()));
+        }
+        for (String name : disk.listFiles(SegmentFiles.PREFIX)) {
+            // Such files may be the last copy if the other replicas are lost too.
+            if (image == null || (!intactNames.contains(name) && damagedNames.contains(name))) {
+                quarantine(name);
+            } else if (!intactNames.contains(name)) {
+                disk.deleteFile(name);
+            }
+        }
+        return new StoredNode(
+                new LogReader.Content(List.of(), log.sequence(), log.nextFileNumber(), log.isCopy()),
+                image == null
+                        ? null
+                        : new NodeImage(
+                                nodeId,
+                                image.tombstones(),
+                                image.skippedSplits(),
+                                image.positionOffset(),
+                                image.positionGaps(),
+                                peerPositions),
+                replicas.values());
+    }
+
+    private LogReader.Content readLogOrQuarantine() throws IOException {
+        try {
+            return LogReader.readLog(disk);
+        } catch (CorruptLogException e) {
+            LOGGER.error(
+                    "{}; moving all data files aside and rebuilding the replicas from their peers", e.getMessage());
+            // Oldest first: a crash in between leaves a log that still fails the check.
+            for (String name : LogReader.listFiles(disk)) {
+                quarantine(name);
+            }
+            return LogReader.Content.EMPTY;
+        }
+    }
+
+    private void quarantine(String name) throws IOException {
+        disk.renameFile(name, SegmentFiles.QUARANTINE_PREFIX + name);
+    }
+
+    private void replay(Record logRecord) {
+        switch (logRecord) {
+            case NodeImage image -> {
+                nodeImage = image;
+                peerPositions.putAll(image.peerPositions());
+            }
+            case PeerPositions positions -> peerPositions.putAll(positions.positions());
+            case ReplicaImage image -> replicas.put(image.image().descriptor().getRangeId(), new StoredReplica(image));
+            case ReplicaDeletion deletion -> replicas.remove(deletion.rangeId());
+            case ReplicaWrite write -> {
+                // Without an image the write is one that a later image supersedes.
+                StoredReplica replica = replicas.get(write.rangeId());
+                if (replica != null) {
+                    replica.replay(write.write());
+                }
+            }
+            default -> throw new IllegalStateException("unexpected log record " + logRecord.getClass());
+        }
+    }
+
+    private @Nullable RangeState openState(StoredReplica replica) throws IOException {
+        List<SegmentFile> files = new ArrayList<>();
+        for (RangeImage.StoredFile stored : replica.image.files()) {
+            try {
+                SegmentFile file = openFiles.get(stored.name());
+                if (file == null) {
+                    file = SegmentFile.open(stored.name(), disk.mapFile(stored.name()));
+                    openFiles.put(stored.name(), file);
+                }
+                files.add(file);
+            } catch (CorruptSegmentException | NoSuchFileException e) {
+                IdInterval interval = replica.image.descriptor().interval();
+                if (replica.log.getLatestConfiguration().getVoterCount() == 1) {
+                    throw new IOException(
+                            "the only replica of range " + interval + " is damaged: " + e.getMessage(), e);
+                }
+                LOGGER.error("The replica of range {} is damaged and will be rebuilt: {}", interval, e.toString());
+                return null;
+            }
+        }
+        return RangeState.open(replica.image, files);
+    }
+}

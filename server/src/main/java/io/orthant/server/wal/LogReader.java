@@ -1,0 +1,105 @@
+package io.orthant.server.wal;
+
+import io.orthant.server.runtime.Disk;
+import io.orthant.server.wal.LogFormat.Header;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the log at start-up, and tells a torn last batch, which was never acknowledged, from damage. It blocks. */
+public final class LogReader {
+    /**
+     * The intact content of a log.
+     *
+     * @param sequence that of the last batch, or 0 for an empty log
+     * @param isCopy the newest file is not the one that was written, so the directory may be an old copy
+     */
+    public record Content(List<ByteBuffer> records, long sequence, long nextFileNumber, boolean isCopy) {
+        public static final Content EMPTY = new Content(List.of(), 0, 1, false);
+    }
+
+    private record Batch(Header header, ByteBuffer body) {}
+
+    private LogReader() {}
+
+    public static Content readLog(Disk disk) throws IOException {
+        List<String> names = disk.listFiles(LogFormat.FILE_PREFIX);
+        if (names.isEmpty()) {
+            return Content.EMPTY;
+        }
+        long nextFileNumber = LogFormat.toFileNumber(names.getLast()) + 1;
+        for (String name : names.reversed()) {
+            List<Batch> batches = readBatches(disk, name);
+            if (batches.isEmpty()) {
+                continue;
+            }
+            Header last = batches.getLast().header();
+            for (long number = LogFormat.toFileNumber(name) - 1; number >= last.oldestNeededFile(); number--) {
+                String olderName = LogFormat.toFileName(number);
+                if (!names.contains(olderName)) {
+                    throw new CorruptLogException("log file " + olderName + " is missing");
+                }
+                List<Batch> olderBatches = readBatches(disk, olderName);
+                long nextSequence = batches.getFirst().header().sequence();
+                if (olderBatches.isEmpty() || olderBatches.getLast().header().sequence() != nextSequence - 1) {
+                    throw new CorruptLogException("log file " + olderName + " lacks batch " + (nextSequence - 1));
+                }
+                batches.addAll(0, olderBatches);
+            }
+            boolean isCopy = last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name));
+            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, isCopy);
+        }
+        return new Content(List.of(), 0, nextFileNumber, false);
+    }
+
+    /** Returns the names of the log's files. */
+    public static List<String> listFiles(Disk disk) throws IOException {
+        return disk.listFiles(LogFormat.FILE_PREFIX);
+    }
+
+    private static List<Batch> readBatches(Disk disk, String name) throws IOException {
+        MemorySegment file = disk.mapFile(name);
+        List<Batch> batches = new ArrayList<>();
+        long offset = 0;
+        for (Header header; (header = LogFormat.readHeader(file, offset)) != null; ) {
+            if (header.version() != LogFormat.VERSION) {
+                throw new IOException("log file " + name + " has format version " + header.version()
+                        + "; this release reads version " + LogFormat.VERSION);
+            }
+            long bodyOffset = offset + LogFormat.HEADER_BYTES;
+            if (bodyOffset + header.bodyLength() > file.byteSize()) {
+                break;
+            }
+            ByteBuffer body = LogFormat.slice(file, bodyOffset, header.bodyLength());
+            if (LogFormat.computeChecksum(body) != header.bodyChecksum()) {
+                break;
+            }
+            batches.add(new Batch(header, body));
+            offset = LogFormat.align(bodyOffset + header.bodyLength());
+        }
+        for (long later = offset + LogFormat.ALIGNMENT; later < file.byteSize(); later += LogFormat.ALIGNMENT) {
+            Header header = LogFormat.readHeader(file, later);
+            if (header != null
+                    && (batches.isEmpty()
+                            || header.salt() == batches.getFirst().header().salt())) {
+                throw new CorruptLogException("log file " + name + " is damaged at offset " + offset);
+            }
+        }
+        return batches;
+    }
+
+    private static List<ByteBuffer> splitRecords(List<Batch> batches) {
+        List<ByteBuffer> records = new ArrayList<>();
+        for (Batch batch : batches) {
+            ByteBuffer body = batch.body();
+            while (body.hasRemaining()) {
+                int length = body.getInt();
+                records.add(body.slice(body.position(), length));
+                body.position(body.position() + length);
+            }
+        }
+        return records;
+    }
+}
