@@ -1,0 +1,171 @@
+package io.orthant.server.http;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orthant.server.http.endpoint.ClusterEndpoints;
+import io.orthant.server.http.endpoint.ConsoleEndpoints;
+import io.orthant.server.http.endpoint.MonitoringEndpoints;
+import io.orthant.server.http.endpoint.QueryEndpoints;
+import io.orthant.server.http.endpoint.TokenEndpoints;
+import io.orthant.server.http.endpoint.WriteEndpoints;
+import io.orthant.server.http.exchange.AccessControl;
+import io.orthant.server.http.exchange.ConnectionHandler;
+import io.orthant.server.http.exchange.Dispatcher;
+import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.MemoryBudget;
+import io.orthant.server.http.exchange.RequestRecorder;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.security.AuditLog;
+import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.security.TokenRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for clients. It has its own threads, so that no client can delay the node's event loop. */
+public final class HttpServer implements AutoCloseable {
+    /** Bounds the buffers that no memory reservation covers to about 100 MB. */
+    private static final int MAX_CONNECTION_COUNT = 8192;
+
+    /** A console link carries its expression in the fragment, so no legitimate line comes near this. */
+    private static final int MAX_HEADER_BYTES = 16 << 10;
+
+    /** As large as one socket read, so that a bulk body is not cut into more objects than necessary. */
+    private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+    /** Request bodies and pages of IDs share an eighth of the heap; parsing one needs about as much again. */
+    private static final int HEAP_DIVISOR = 8;
+
+    /** The threads only move bytes and parse small bodies, so a few serve any number of evaluating cores. */
+    private static final int MAX_THREAD_COUNT = 4;
+
+    private final EventLoopGroup threads;
+    private final Channel listener;
+
+    private HttpServer(EventLoopGroup threads, Channel listener) {
+        this.threads = threads;
+        this.listener = listener;
+    }
+
+    /** Serves the whole API; returns once the address is bound. */
+    public static HttpServer start(
+            HttpOptions options,
+            Environment environment,
+            PrometheusMeterRegistry metrics,
+            NodeSecurity security,
+            NodeServices services)
+            throws IOException {
+        security.checkBindAddress(options.bindAddress().getAddress());
+        TokenRegistry tokens = new TokenRegistry(security, services.view(), services.admin());
+        MemoryBudget budget = new MemoryBudget(environment.heapBytes() / HEAP_DIVISOR);
+        Gauge.builder("orthant.http.reserved", budget, MemoryBudget::getReservedBytes)
+                .description("Memory that requests in progress hold")
+                .baseUnit("bytes")
+                .register(metrics);
+        List<Endpoint> endpoints = Stream.of(
+                        new QueryEndpoints(services.queries(), services.view()).listEndpoints(),
+                        new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
+                        new ClusterEndpoints(services.admin()).listEndpoints(),
+                        new TokenEndpoints(tokens).listEndpoints(),
+                        new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
+                        ConsoleEndpoints.listEndpoints())
+                .flatMap(List::stream)
+                .toList();
+        Dispatcher dispatcher = new Dispatcher(
+                endpoints,
+                new AccessControl(tokens, security.isEnabled(), options.bindAddress()),
+                new RequestRecorder(new AuditLog(options.auditLogPath()), metrics, options.slowQueryThreshold()),
+                budget,
+                environment.workers());
+        return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
+    }
+
+    static HttpServer listen(
+            InetSocketAddress address, @Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics)
+            throws IOException {
+        EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
+                new DefaultThreadFactory("http", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        ChannelFuture binding = new ServerBootstrap()
+                .group(threads)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ConnectionInitializer(tls, dispatcher, metrics))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            threads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            throw new IOException(
+                    "cannot listen for HTTP on " + NetUtil.toSocketAddressString(address) + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        return new HttpServer(threads, binding.channel());
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Closes all connections. Clients see a transport error for the requests in progress. */
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
+        private final @Nullable SslContext tls;
+        private final Dispatcher dispatcher;
+        private final TrafficMeter trafficMeter;
+        private final AtomicInteger connectionCount = new AtomicInteger();
+
+        ConnectionInitializer(@Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics) {
+            this.tls = tls;
+            this.dispatcher = dispatcher;
+            this.trafficMeter = new TrafficMeter(metrics);
+            metrics.gauge("orthant.http.connections", connectionCount);
+        }
+
+        @Override
+        protected void initChannel(Channel channel) {
+            channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+            if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
+                channel.close();
+                return;
+            }
+            channel.pipeline().addLast(trafficMeter);
+            if (tls != null) {
+                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+            }
+            HttpDecoderConfig limits = new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_HEADER_BYTES)
+                    .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setMaxChunkSize(MAX_CHUNK_BYTES);
+            channel.pipeline().addLast(new HttpServerCodec(limits), new ConnectionHandler(channel, dispatcher));
+        }
+    }
+}

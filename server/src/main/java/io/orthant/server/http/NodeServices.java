@@ -1,0 +1,11 @@
+package io.orthant.server.http;
+
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.ingest.Importer;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.ClusterView;
+
+/** The components of a node that the API exposes. */
+public record NodeServices(
+        ClusterView view, ClusterAdmin admin, QueryCoordinator queries, WriteCoordinator writes, Importer importer) {}

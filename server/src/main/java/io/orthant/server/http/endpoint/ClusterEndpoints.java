@@ -1,0 +1,162 @@
+package io.orthant.server.http.endpoint;
+
+import static io.orthant.server.http.parameter.Fields.NODE_ID;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.orthant.client.api.NodeInfo;
+import io.orthant.client.api.NodesResponse;
+import io.orthant.client.api.StopSafety;
+import io.orthant.raft.Member;
+import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.Endpoint.Execution;
+import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.Request;
+import io.orthant.server.http.parameter.Field;
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.security.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's layout, and the operations that change it. */
+public final class ClusterEndpoints {
+    interface Command {
+        CompletableFuture<?> start(Parameters parameters, Duration timeout);
+    }
+
+    private record RangesResponse(List<RangeStatus> ranges) {}
+
+    private record RangeStatus(
+            String rangeId,
+            long fromId,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long toId,
+
+            List<String> replicas,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            String leader,
+
+            List<String> inSyncReplicas,
+            List<String> learners,
+            long storedBytes,
+            double updatesPerSecond,
+            double evaluationCores) {}
+
+    /** A move copies a range at a throttled rate. */
+    static final Duration DEFAULT_ADMIN_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ClusterAdmin admin;
+
+    public ClusterEndpoints(ClusterAdmin admin) {
+        this.admin = admin;
+    }
+
+    public List<Endpoint> listEndpoints() {
+        return List.of(
+                createListing("/ranges", this::listRanges),
+                createListing("/nodes", this::listNodes),
+                Endpoint.ofApi(
+                        "/admin/safe-to-stop",
+                        Role.ADMIN,
+                        Input.QUERY_STRING,
+                        List.of(NODE_ID),
+                        Execution.BLOCKING,
+                        this::checkSafeToStop),
+                createCommand(
+                        "init",
+                        (parameters, timeout) -> admin.initialize(parameters.require(Fields.NODE_COUNT), timeout),
+                        Fields.NODE_COUNT),
+                createCommand(
+                        "split",
+                        (parameters, timeout) -> admin.split(parameters.require(Fields.AT_ID), timeout),
+                        Fields.AT_ID),
+                createCommand("move", this::moveRange, Fields.RANGE_ID, Fields.FROM_NODE, Fields.TO_NODE),
+                createNodeCommand("drain", admin::drainNode),
+                createNodeCommand("resume", admin::resumeNode),
+                createNodeCommand("remove", admin::removeNode));
+    }
+
+    private static Endpoint createListing(String path, Supplier<CompletableFuture<?>> listing) {
+        return Endpoint.ofApi(path, Role.COUNT, Input.QUERY_STRING, List.of(), Execution.BLOCKING, _ -> listing.get());
+    }
+
+    private static Endpoint createNodeCommand(String name, BiFunction<String, Duration, CompletableFuture<?>> command) {
+        return createCommand(
+                name, (parameters, timeout) -> command.apply(parameters.require(NODE_ID), timeout), NODE_ID);
+    }
+
+    static Endpoint createCommand(String name, Command command, Field<?>... fields) {
+        return Endpoint.ofApi(
+                "/admin/" + name,
+                Role.ADMIN,
+                Input.JSON,
+                List.of(fields),
+                Execution.AUDITED,
+                request -> command.start(request.getParameters(), request.getTimeout(DEFAULT_ADMIN_TIMEOUT)));
+    }
+
+    private CompletableFuture<?> moveRange(Parameters parameters, Duration timeout) {
+        return admin.move(
+                parameters.require(Fields.RANGE_ID),
+                parameters.require(Fields.FROM_NODE),
+                parameters.require(Fields.TO_NODE),
+                timeout);
+    }
+
+    private CompletableFuture<?> listRanges() {
+        return admin.listRanges()
+                .thenApply(ranges -> new RangesResponse(
+                        ranges.stream().map(ClusterEndpoints::toRangeStatus).toList()));
+    }
+
+    private static RangeStatus toRangeStatus(RangeInfo range) {
+        RangeDescriptor descriptor = range.descriptor();
+        return new RangeStatus(
+                Long.toString(descriptor.getRangeId()),
+                descriptor.interval().firstId(),
+                descriptor.interval().getToId(),
+                range.getVoterNodeIds(),
+                range.leaderNodeId(),
+                range.inSyncNodeIds(),
+                descriptor.configuration().members().stream()
+                        .filter(member -> !member.isVoter())
+                        .map(Member::nodeId)
+                        .toList(),
+                range.load().storedBytes(),
+                range.load().writtenPairsPerSecond(),
+                range.load().evaluationCores());
+    }
+
+    private CompletableFuture<?> listNodes() {
+        return admin.listNodes()
+                .thenApply(nodes -> new NodesResponse(nodes.stream()
+                        .map(node -> new NodeInfo(
+                                node.nodeId(),
+                                node.httpUrl(),
+                                node.state().name().toLowerCase(Locale.ROOT),
+                                node.zone().isEmpty() ? null : node.zone()))
+                        .toList()));
+    }
+
+    private CompletableFuture<?> checkSafeToStop(Request request) {
+        return admin.checkSafeToStop(request.getParameters().require(NODE_ID))
+                .thenApply(safety -> new StopSafety(
+                        safety.isSafe(),
+                        safety.blockingRangeIds().stream()
+                                .map(rangeId -> (rangeId == RangeDescriptor.SYSTEM_RANGE_ID
+                                                ? "the system range"
+                                                : "range " + rangeId)
+                                        + " would have no in-sync majority")
+                                .toList()));
+    }
+}

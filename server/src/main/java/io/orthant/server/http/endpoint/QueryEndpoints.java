@@ -1,0 +1,220 @@
+package io.orthant.server.http.endpoint;
+
+import static io.orthant.server.http.parameter.Fields.EXPRESSION;
+import static io.orthant.server.http.parameter.Fields.EXPRESSIONS;
+import static io.orthant.server.http.parameter.Fields.LIMIT;
+import static io.orthant.server.http.parameter.Fields.PREFIX;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.netty.handler.codec.http.HttpVersion;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.TagSelection;
+import io.orthant.server.coordinator.read.ExportPlan;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.Endpoint.Execution;
+import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.Request;
+import io.orthant.server.http.exchange.Response;
+import io.orthant.server.http.parameter.Field;
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.security.Role;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Counts, listings and exports. */
+public final class QueryEndpoints {
+    /** Starts a query, which is cancelled if the client disconnects. */
+    private interface Query {
+        CompletableFuture<?> start(Parameters parameters, ReadOptions options);
+    }
+
+    private record PlanResponse(
+            long count, List<PlanPart> parts, @Nullable List<String> unverifiedTags) {}
+
+    private record PlanPart(
+            long fromId,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long toId,
+
+            long count,
+            List<String> urls) {}
+
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final int DEFAULT_PAGE_SIZE = 1000;
+
+    /** An ID as a long and, during encoding, twice as text. */
+    private static final int RESPONSE_BYTES_PER_USER = 32;
+
+    private static final long CHUNK_SIZE = 1L << IdInterval.CHUNK_BITS;
+
+    private final QueryCoordinator queries;
+    private final ClusterView view;
+
+    public QueryEndpoints(QueryCoordinator queries, ClusterView view) {
+        this.queries = queries;
+        this.view = view;
+    }
+
+    public List<Endpoint> listEndpoints() {
+        return List.of(
+                createAggregate(
+                        "/count",
+                        Execution.INLINE,
+                        (parameters, options) -> queries.count(parameters.require(EXPRESSION), options),
+                        EXPRESSION),
+                createAggregate(
+                        "/counts",
+                        Execution.INLINE,
+                        (parameters, options) -> queries.countAll(parameters.require(EXPRESSIONS), options),
+                        EXPRESSIONS),
+                createAggregate(
+                        "/overlap",
+                        Execution.BLOCKING,
+                        (parameters, options) -> queries.computeOverlap(parameters.require(EXPRESSIONS), options),
+                        EXPRESSIONS),
+                createAggregate(
+                        "/breakdown",
+                        Execution.BLOCKING,
+                        this::computeBreakdown,
+                        EXPRESSION,
+                        PREFIX,
+                        Fields.TAGS,
+                        Fields.TOP),
+                Endpoint.ofApi(
+                        "/tags",
+                        Role.COUNT,
+                        Input.QUERY_STRING,
+                        addQueryFields(PREFIX, Fields.FROM_TAG, LIMIT),
+                        Execution.BLOCKING,
+                        toHandler(this::listTags)),
+                createExport("/users", this::listUsers, LIMIT),
+                createExport("/export", this::exportUsers, Fields.EXPORT_FORMAT),
+                Endpoint.ofApi(
+                        "/export/plan",
+                        Role.EXPORT,
+                        Input.JSON,
+                        addQueryFields(EXPRESSION),
+                        Execution.BLOCKING,
+                        this::planExport));
+    }
+
+    private static Endpoint createAggregate(String path, Execution execution, Query query, Field<?>... fields) {
+        return Endpoint.ofApi(path, Role.COUNT, Input.JSON, addQueryFields(fields), execution, toHandler(query));
+    }
+
+    private static Endpoint createExport(String path, Endpoint.Handler handler, Field<?> field) {
+        return Endpoint.ofApi(
+                path, Role.EXPORT, Input.JSON, addQueryFields(EXPRESSION, field), Execution.AUDITED, handler);
+    }
+
+    private static List<Field<?>> addQueryFields(Field<?>... fields) {
+        List<Field<?>> allFields = new ArrayList<>(List.of(fields));
+        allFields.addAll(List.of(Fields.FROM_ID, Fields.LAST_ID, Fields.ALLOW_UNKNOWN_TAGS));
+        return allFields;
+    }
+
+    private static Endpoint.Handler toHandler(Query query) {
+        return request -> request.cancelOnDisconnect(query.start(request.getParameters(), getReadOptions(request)));
+    }
+
+    static ReadOptions getReadOptions(Request request) {
+        Parameters parameters = request.getParameters();
+        IdInterval interval = parameters.getInterval();
+        // The count of an interval of one ID tells whether that user is in the audience.
+        boolean isAligned = interval.firstId() % CHUNK_SIZE == 0 && (interval.lastId() + 1) % CHUNK_SIZE == 0;
+        if (!isAligned && !Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)) {
+            throw new OrthantException(
+                    ErrorCode.FORBIDDEN,
+                    "without the role \"export\", from_id and to_id must be multiples of " + CHUNK_SIZE
+                            + ", because the counts of narrower intervals reveal user IDs");
+        }
+        return new ReadOptions(
+                interval,
+                parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
+                request.getTimeout(DEFAULT_TIMEOUT).toMillis());
+    }
+
+    private CompletableFuture<?> computeBreakdown(Parameters parameters, ReadOptions options) {
+        TagSelection selection =
+                new TagSelection(parameters.find(PREFIX), parameters.find(Fields.TAGS), parameters.find(Fields.TOP));
+        if (selection.prefix() != null && selection.tags() != null) {
+            throw Parameters.createError("give either \"prefix\" or \"tags\", not both");
+        }
+        return queries.computeBreakdown(parameters.require(EXPRESSION), selection, options);
+    }
+
+    private CompletableFuture<?> listTags(Parameters parameters, ReadOptions options) {
+        return queries.listTags(
+                parameters.getOrDefault(PREFIX, ""),
+                parameters.find(Fields.FROM_TAG),
+                parameters.getOrDefault(LIMIT, DEFAULT_PAGE_SIZE),
+                options);
+    }
+
+    private CompletableFuture<?> listUsers(Request request) {
+        int limit = request.getParameters().getOrDefault(LIMIT, DEFAULT_PAGE_SIZE);
+        request.reserveMemory((long) limit * RESPONSE_BYTES_PER_USER);
+        return request.cancelOnDisconnect(
+                queries.listUsers(request.getParameters().require(EXPRESSION), limit, getReadOptions(request)));
+    }
+
+    private CompletableFuture<?> exportUsers(Request request) {
+        if (request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            throw Parameters.createError("an export needs HTTP/1.1, since in HTTP/1.0 a broken stream looks complete;"
+                    + " for nginx, set proxy_http_version 1.1");
+        }
+        ExportFormat format = request.getParameters().getOrDefault(Fields.EXPORT_FORMAT, ExportFormat.TEXT);
+        String contentType = format == ExportFormat.TEXT ? "text/plain; charset=utf-8" : "application/octet-stream";
+        return request.cancelOnDisconnect(queries.openExport(
+                        request.getParameters().require(EXPRESSION), format, getReadOptions(request)))
+                .thenApply(stream ->
+                        new Response.Streamed(contentType, toUnverifiedTagsHeader(stream.getUnverifiedTags()), stream));
+    }
+
+    private static Map<String, String> toUnverifiedTagsHeader(List<String> tags) {
+        String value = tags.stream()
+                .map(tag -> URLEncoder.encode(tag, StandardCharsets.UTF_8).replace("+", "%20"))
+                .collect(Collectors.joining(","));
+        return tags.isEmpty() ? Map.of() : Map.of("orthant-unverified-tags", value);
+    }
+
+    private CompletableFuture<?> planExport(Request request) {
+        return request.cancelOnDisconnect(
+                        queries.planExport(request.getParameters().require(EXPRESSION), getReadOptions(request)))
+                .thenApply(this::toPlanResponse);
+    }
+
+    private PlanResponse toPlanResponse(ExportPlan plan) {
+        Map<String, String> urlsByNodeId =
+                view.getNodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::httpUrl));
+        List<PlanPart> parts = plan.parts().stream()
+                .map(part -> new PlanPart(
+                        part.interval().firstId(),
+                        part.interval().getToId(),
+                        part.count(),
+                        part.nodeIds().stream()
+                                .map(urlsByNodeId::get)
+                                .filter(Objects::nonNull)
+                                .toList()))
+                .toList();
+        return new PlanResponse(plan.count(), parts, plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags());
+    }
+}

@@ -1,0 +1,128 @@
+package io.orthant.server.http.endpoint;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.UpdateResponse;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.Endpoint.Execution;
+import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.Request;
+import io.orthant.server.http.parameter.Field;
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.http.parameter.Updates;
+import io.orthant.server.ingest.ImportOptions;
+import io.orthant.server.ingest.Importer;
+import io.orthant.server.security.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Updates, imports, and the operations on whole tags and users. */
+public final class WriteEndpoints {
+    /** A batch of an import may wait for ranges to be cut and placed. */
+    private static final Duration DEFAULT_IMPORT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final WriteCoordinator writes;
+    private final QueryCoordinator queries;
+    private final Importer importer;
+
+    public WriteEndpoints(WriteCoordinator writes, QueryCoordinator queries, Importer importer) {
+        this.writes = writes;
+        this.queries = queries;
+        this.importer = importer;
+    }
+
+    public List<Endpoint> listEndpoints() {
+        return List.of(
+                createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, Fields.UPDATES),
+                createWrite("/users/delete", Input.BULK_JSON, Execution.AUDITED, this::deleteUsers, Fields.USER_IDS),
+                createWrite("/tags/drop", Input.JSON, Execution.AUDITED, this::dropTag, Fields.TAG),
+                createWrite(
+                        "/tags/save",
+                        Input.JSON,
+                        Execution.AUDITED,
+                        this::saveTag,
+                        Fields.TAG,
+                        Fields.EXPRESSION,
+                        Fields.ALLOW_UNKNOWN_TAGS),
+                Endpoint.ofApi(
+                        "/import",
+                        Role.WRITE,
+                        Input.STREAM,
+                        List.of(Fields.IMPORT_FORMAT, Fields.TAG, Fields.IMPORT_MODE),
+                        Execution.AUDITED,
+                        this::importBody));
+    }
+
+    private static Endpoint createWrite(
+            String path, Input input, Execution execution, Endpoint.Handler handler, Field<?>... fields) {
+        List<Field<?>> allFields = new ArrayList<>(List.of(fields));
+        allFields.addAll(List.of(Fields.PRODUCER_ID, Fields.SEQUENCE));
+        return Endpoint.ofApi(path, Role.WRITE, input, allFields, execution, handler);
+    }
+
+    private static WriteOptions getWriteOptions(Request request) {
+        String producerId = request.getParameters().find(Fields.PRODUCER_ID);
+        Long sequence = request.getParameters().find(Fields.SEQUENCE);
+        if ((producerId == null) != (sequence == null)) {
+            throw Parameters.createError("give both \"producer_id\" and \"sequence\", or neither");
+        }
+        return new WriteOptions(
+                producerId, sequence == null ? 0 : sequence, request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT));
+    }
+
+    private CompletableFuture<?> applyUpdates(Request request) {
+        Updates updates = request.getParameters().require(Fields.UPDATES);
+        return writes.update(updates.batch(), getWriteOptions(request))
+                .thenApply(_ -> new UpdateResponse(updates.submittedPairCount()));
+    }
+
+    private CompletableFuture<?> deleteUsers(Request request) {
+        return writes.deleteUsers(IdSet.of(request.getParameters().require(Fields.USER_IDS)), getWriteOptions(request));
+    }
+
+    private CompletableFuture<?> dropTag(Request request) {
+        return writes.dropTag(request.getParameters().require(Fields.TAG), getWriteOptions(request));
+    }
+
+    private CompletableFuture<?> saveTag(Request request) {
+        String tag = request.getParameters().require(Fields.TAG);
+        String expression = request.getParameters().require(Fields.EXPRESSION);
+        WriteOptions options = getWriteOptions(request);
+        return queries.verifyTags(expression, QueryEndpoints.getReadOptions(request))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(toRejection(failure)))
+                .thenCompose(_ -> writes.saveTag(tag, expression, options))
+                .thenApply(count -> new CountResponse(count, null));
+    }
+
+    /** For a write, every ID outside {@code failed_ranges} is durable; so a failed check must list all of them. */
+    private static OrthantException toRejection(Throwable failure) {
+        OrthantException error = OrthantException.from(failure);
+        if (error.getCode() != ErrorCode.RANGE_UNAVAILABLE && error.getCode() != ErrorCode.TIMEOUT) {
+            return error;
+        }
+        return new OrthantException(
+                error.getCode(),
+                "nothing was saved, because the expression's tags could not be checked: " + error.getDetail(),
+                List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED)));
+    }
+
+    private CompletableFuture<?> importBody(Request request) {
+        Parameters parameters = request.getParameters();
+        ImportOptions options = new ImportOptions(
+                parameters.require(Fields.IMPORT_FORMAT),
+                parameters.find(Fields.TAG),
+                parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
+                request.getTimeout(DEFAULT_IMPORT_TIMEOUT));
+        return CompletableFuture.completedFuture(
+                new UpdateResponse(importer.importStream(request.getBodyStream(), options)));
+    }
+}

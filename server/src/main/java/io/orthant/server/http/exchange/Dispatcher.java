@@ -1,0 +1,154 @@
+package io.orthant.server.http.exchange;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.runtime.Workers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a request's endpoint, and runs its handler on a thread that suits it. Shared by all connections. */
+public final class Dispatcher {
+    private final Map<String, Map<HttpMethod, Endpoint>> endpointsByPath = new HashMap<>();
+    private final AccessControl accessControl;
+    private final RequestRecorder recorder;
+    private final MemoryBudget budget;
+    private final Executor parsingExecutor;
+    private final Executor blockingExecutor = task -> Thread.ofVirtual().start(task);
+
+    /** An import computes for minutes, which would occupy a carrier of the virtual threads. */
+    private final Executor streamingExecutor =
+            task -> Thread.ofPlatform().name("http-import").daemon().start(task);
+
+    public Dispatcher(
+            List<Endpoint> endpoints,
+            AccessControl accessControl,
+            RequestRecorder recorder,
+            MemoryBudget budget,
+            Workers workers) {
+        for (Endpoint endpoint : endpoints) {
+            endpointsByPath
+                    .computeIfAbsent(endpoint.path(), _ -> new TreeMap<>())
+                    .put(endpoint.method(), endpoint);
+        }
+        this.accessControl = accessControl;
+        this.recorder = recorder;
+        this.budget = budget;
+        this.parsingExecutor = task -> workers.execute(Workers.Priority.WRITE, task);
+    }
+
+    Request createRequest(HttpRequest head, Channel channel) {
+        return new Request(head, channel, budget);
+    }
+
+    /** Checks what the head alone decides. Returns the refusal, or null once the request has its endpoint. */
+    Response.@Nullable Buffered admitRequest(Request request) {
+        HttpRequest head = request.getHead();
+        QueryStringDecoder uri =
+                QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
+        Map<HttpMethod, Endpoint> endpoints = endpointsByPath.get(uri.rawPath());
+        if (endpoints == null) {
+            endpoints =
+                    endpointsByPath.get(uri.rawPath().substring(0, uri.rawPath().lastIndexOf('/') + 1) + "*");
+        }
+        if (endpoints == null) {
+            throw new OrthantException(
+                    ErrorCode.NOT_FOUND,
+                    "no endpoint has the path " + TagNames.describe(uri.rawPath()) + "; /openapi.yaml lists them");
+        }
+        Endpoint endpoint = endpoints.get(head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method());
+        if (endpoint == null) {
+            String allowedMethods =
+                    endpoints.keySet().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
+            return JsonResponses.encodeWrongMethod(head.method(), uri.rawPath(), allowedMethods);
+        }
+        request.setEndpoint(endpoint);
+        accessControl.authorizeRequest(request, endpoint);
+        if (endpoint.input().isJson()) {
+            if (!uri.rawQuery().isEmpty()) {
+                throw Parameters.createError(
+                        endpoint.getName() + " takes its parameters in the JSON body, not in the query string");
+            }
+        } else if (endpoint.input() != Endpoint.Input.NONE) {
+            request.setParameters(Parameters.parseQuery(decodeQuery(uri), endpoint.fields()));
+        }
+        return null;
+    }
+
+    /** Netty decodes each raw byte as one character and bad UTF-8 as U+FFFD; either would corrupt a tag name. */
+    private static Map<String, List<String>> decodeQuery(QueryStringDecoder uri) {
+        try {
+            if (uri.rawQuery().chars().allMatch(character -> character <= '~')
+                    && uri.parameters().values().stream()
+                            .flatMap(List::stream)
+                            .noneMatch(value -> value.indexOf('\uFFFD') >= 0)) {
+                return uri.parameters();
+            }
+        } catch (IllegalArgumentException _) {
+            // A malformed escape, reported below.
+        }
+        throw Parameters.createError(
+                "the query string " + TagNames.describe(uri.rawQuery()) + " is not percent-encoded UTF-8");
+    }
+
+    /** Runs an admitted request; {@code body} is a heap buffer. The future does not fail: an error is a response too. */
+    CompletableFuture<Response> executeRequest(Request request, Endpoint endpoint, ByteBuf body) {
+        boolean isInline = endpoint.execution() == Endpoint.Execution.INLINE;
+        Executor executor;
+        if (endpoint.input() == Endpoint.Input.STREAM) {
+            executor = streamingExecutor;
+        } else if (!isInline) {
+            executor = blockingExecutor;
+        } else {
+            executor = body.readableBytes() > Request.SMALL_REQUEST_BYTES ? parsingExecutor : Runnable::run;
+        }
+        return CompletableFuture.supplyAsync(() -> runHandler(request, endpoint, body), executor)
+                .thenCompose(result -> result.thenApplyAsync(
+                        value -> JsonResponses.encodeResult(value, request.getParameters()),
+                        isInline ? request.getConnectionExecutor() : blockingExecutor))
+                .exceptionally(failure -> JsonResponses.encodeFailure(failure, request.getParameters()));
+    }
+
+    private CompletableFuture<?> runHandler(Request request, Endpoint endpoint, ByteBuf body) {
+        if (endpoint.input().isJson()) {
+            request.setParameters(Parameters.parseJson(body.array(), body.readableBytes(), endpoint.fields()));
+        }
+        if (endpoint.execution() == Endpoint.Execution.AUDITED) {
+            recorder.auditStart(request);
+        }
+        try {
+            return endpoint.handler().handleRequest(request);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Runs {@code action} on the connection's thread once the audit log has the outcome, if it needs it. */
+    void runAfterAudit(Request request, @Nullable ErrorCode errorCode, Runnable action) {
+        if (recorder.needsOutcomeAudit(request, errorCode)) {
+            CompletableFuture.runAsync(() -> recorder.auditOutcome(request, errorCode), blockingExecutor)
+                    .whenCompleteAsync((_, _) -> action.run(), request.getConnectionExecutor());
+        } else {
+            request.getConnectionExecutor().execute(action);
+        }
+    }
+
+    void completeRequest(Request request, @Nullable ErrorCode errorCode) {
+        request.releaseMemory();
+        recorder.recordCompletion(request, errorCode);
+    }
+}

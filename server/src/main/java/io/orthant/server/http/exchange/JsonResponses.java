@@ -1,0 +1,133 @@
+package io.orthant.server.http.exchange;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.orthant.bitmap.expression.ExpressionException;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.Problem;
+import io.orthant.client.api.Json;
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.Parameters;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes results and failures as JSON responses. */
+final class JsonResponses {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JsonResponses.class);
+
+    /** The shortest delay that {@code Retry-After} can express. */
+    private static final Map<String, String> RETRY_HEADERS = Map.of("retry-after", "1");
+
+    private JsonResponses() {}
+
+    static Response encodeResult(@Nullable Object result, Parameters parameters) {
+        if (result instanceof Response response) {
+            return response;
+        }
+        byte[] body = encodeJson(result == null ? Map.of() : result, parameters);
+        return Response.Buffered.ofContent("application/json", body, Map.of());
+    }
+
+    static Response.Buffered encodeFailure(Throwable failure, Parameters parameters) {
+        OrthantException error = toError(failure);
+        Object problem = Problem.from(error);
+        if (error.getCause() instanceof ExpressionException malformed) {
+            problem = Json.MAPPER.<ObjectNode>valueToTree(problem).put("position", malformed.getPosition());
+        }
+        Map<String, String> headers = switch (error.getCode()) {
+            case OVERLOADED -> RETRY_HEADERS;
+            case UNAUTHENTICATED -> Map.of("www-authenticate", "Bearer");
+            default -> Map.of();
+        };
+        return createProblem(
+                error.getCode().getHttpStatus(), error.getCode(), encodeJson(problem, parameters), headers);
+    }
+
+    static Response.Buffered encodeWrongMethod(HttpMethod method, String path, String allowedMethods) {
+        HttpResponseStatus status = HttpResponseStatus.METHOD_NOT_ALLOWED;
+        ErrorCode code = ErrorCode.INVALID_REQUEST;
+        String detail = path + " takes " + allowedMethods + ", not " + method;
+        Problem problem = new Problem("method not allowed", status.code(), code.getWireName(), detail, null);
+        return createProblem(
+                status.code(), code, encodeJson(problem, Parameters.EMPTY), Map.of("allow", allowedMethods));
+    }
+
+    private static Response.Buffered createProblem(
+            int status, ErrorCode code, byte[] body, Map<String, String> headers) {
+        return new Response.Buffered(status, "application/problem+json", body, headers, code);
+    }
+
+    /** Classifies a failure, and logs it if it is a bug. */
+    static OrthantException toError(Throwable failure) {
+        OrthantException error = OrthantException.from(failure);
+        if (error.getCode() != ErrorCode.INTERNAL) {
+            return error;
+        }
+        if (error.getCause() instanceof ExpressionException malformed) {
+            ErrorCode code = malformed.isLimitExceeded() ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_EXPRESSION;
+            return new OrthantException(code, String.valueOf(malformed.getMessage()), malformed);
+        }
+        if (error.getCause() instanceof CancellationException) {
+            return Request.createDisconnectError();
+        }
+        LOGGER.error("Request failed", failure);
+        return error;
+    }
+
+    private static byte[] encodeJson(Object value, Parameters parameters) {
+        try {
+            if (!parameters.getOrDefault(Fields.IDS_AS_STRINGS, false)) {
+                return Json.MAPPER.writeValueAsBytes(value);
+            }
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            Json.MAPPER.writeValue(new IdQuotingGenerator(Json.MAPPER.createGenerator(bytes)), value);
+            return bytes.toByteArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Writes the numbers of the fields named {@code *_id} and {@code *_ids} as strings. */
+    private static final class IdQuotingGenerator extends JsonGeneratorDelegate {
+        IdQuotingGenerator(JsonGenerator delegate) {
+            super(delegate, false);
+        }
+
+        @Override
+        public void writeNumber(long value) throws IOException {
+            if (hasFieldSuffix("_id")) {
+                writeString(Long.toString(value));
+            } else {
+                super.writeNumber(value);
+            }
+        }
+
+        @Override
+        public void writeArray(long[] values, int offset, int length) throws IOException {
+            if (!hasFieldSuffix("_ids")) {
+                super.writeArray(values, offset, length);
+                return;
+            }
+            writeStartArray();
+            for (int index = offset; index < offset + length; index++) {
+                writeString(Long.toString(values[index]));
+            }
+            writeEndArray();
+        }
+
+        private boolean hasFieldSuffix(String suffix) {
+            String name = getOutputContext().getCurrentName();
+            return name != null && name.endsWith(suffix);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.orthant.server.http.exchange;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpRequest;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.security.Principal;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A request as its handler sees it. One thread at a time uses it; only {@link #cancel} may come from another. */
+public final class Request {
+    /** Needs no reservation, so that bulk requests cannot lock counts out. The connection limit bounds the sum. */
+    static final int SMALL_REQUEST_BYTES = 8 << 10;
+
+    private final HttpRequest head;
+    private final InetSocketAddress clientAddress;
+    private final EventLoop loop;
+    private final MemoryBudget budget;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
+    private @Nullable Endpoint endpoint;
+    private @Nullable Principal principal;
+    private @Nullable String auditId;
+    private Parameters parameters = Parameters.EMPTY;
+    private InputStream bodyStream = InputStream.nullInputStream();
+    private long neededBytes;
+    private long reservedBytes;
+
+    Request(HttpRequest head, Channel channel, MemoryBudget budget) {
+        this.head = head;
+        this.clientAddress = (InetSocketAddress) channel.remoteAddress();
+        this.loop = channel.eventLoop();
+        this.budget = budget;
+    }
+
+    static OrthantException createDisconnectError() {
+        return new OrthantException(ErrorCode.TRANSPORT, "the client disconnected");
+    }
+
+    public HttpRequest getHead() {
+        return head;
+    }
+
+    public Parameters getParameters() {
+        return parameters;
+    }
+
+    /** Returns the body of a {@link Endpoint.Input#STREAM} endpoint; a read fails if the body is cut off. */
+    public InputStream getBodyStream() {
+        return bodyStream;
+    }
+
+    /** Returns {@code timeout_ms}. */
+    public Duration getTimeout(Duration defaultTimeout) {
+        Integer timeoutMillis = parameters.find(Fields.TIMEOUT_MS);
+        return timeoutMillis == null ? defaultTimeout : Duration.ofMillis(timeoutMillis);
+    }
+
+    /** Returns {@code future}, which is cancelled if the client disconnects. */
+    public <T> CompletableFuture<T> cancelOnDisconnect(CompletableFuture<T> future) {
+        disconnection.thenRun(() -> future.cancel(false));
+        return future;
+    }
+
+    /** Reserves memory until the response is sent, or throws {@code overloaded}. */
+    public void reserveMemory(long byteCount) {
+        neededBytes += byteCount;
+        if (neededBytes > SMALL_REQUEST_BYTES) {
+            budget.reserveBytes(reservedBytes, neededBytes - reservedBytes);
+            reservedBytes = neededBytes;
+        }
+    }
+
+    void releaseMemory() {
+        if (reservedBytes > 0) {
+            budget.releaseBytes(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
+    void cancel() {
+        disconnection.complete(null);
+    }
+
+    /** Returns an executor for the connection's thread, which runs a task at once when it is called on that thread. */
+    Executor getConnectionExecutor() {
+        return task -> {
+            if (loop.inEventLoop()) {
+                task.run();
+            } else {
+                loop.execute(task);
+            }
+        };
+    }
+
+    long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    String getClientAddress() {
+        return clientAddress.getAddress().getHostAddress();
+    }
+
+    @Nullable
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    void setEndpoint(Endpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    /** Returns null if the endpoint needs no token. */
+    public @Nullable Principal getPrincipal() {
+        return principal;
+    }
+
+    void setPrincipal(Principal principal) {
+        this.principal = principal;
+    }
+
+    /** Returns the ID of this request in the audit log, or null if it has no event there. */
+    @Nullable
+    String getAuditId() {
+        return auditId;
+    }
+
+    void setAuditId(String auditId) {
+        this.auditId = auditId;
+    }
+
+    void setParameters(Parameters parameters) {
+        this.parameters = parameters;
+    }
+
+    void setBodyStream(InputStream bodyStream) {
+        this.bodyStream = bodyStream;
+    }
+}

@@ -1,0 +1,135 @@
+package io.orthant.server.http.exchange;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.Json;
+import io.orthant.server.security.AuditLog;
+import io.orthant.server.security.Principal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records requests in the audit log, the slow-query log and the metrics. Any thread may call it. */
+public final class RequestRecorder {
+    private record SeriesKey(String endpointName, String outcome) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestRecorder.class);
+    private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("io.orthant.SlowQuery");
+    private static final String SUCCEEDED = "succeeded";
+
+    /** In an overload every query is slow, and logging each one would add to it. */
+    private static final long SLOW_QUERY_LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Few buckets keep the scrape of 1,000 nodes small; the latency targets are among the bounds. */
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(2, 5, 10, 25, 50, 100, 250, 1000, 5000, 30_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final AuditLog auditLog;
+    private final MeterRegistry metrics;
+    private final long slowQueryNanos;
+    private final Map<SeriesKey, Timer> timers = new ConcurrentHashMap<>();
+    private final AtomicLong nextSlowQueryLogNanos = new AtomicLong(System.nanoTime());
+
+    public RequestRecorder(AuditLog auditLog, MeterRegistry metrics, Duration slowQueryThreshold) {
+        this.auditLog = auditLog;
+        this.metrics = metrics;
+        this.slowQueryNanos = slowQueryThreshold.toNanos();
+    }
+
+    /** Blocks, and throws if the log cannot be written, so that no audited action goes unrecorded. */
+    void auditStart(Request request) {
+        try {
+            appendEvent(request, "started");
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.INTERNAL, "cannot write the audit log: " + e, e);
+        }
+    }
+
+    /** Returns whether the request has a start event, or was refused to a known principal. */
+    boolean needsOutcomeAudit(Request request, @Nullable ErrorCode errorCode) {
+        return request.getAuditId() != null || (errorCode == ErrorCode.FORBIDDEN && request.getPrincipal() != null);
+    }
+
+    /** Blocks. A failure is only logged, since the action has already happened. */
+    void auditOutcome(Request request, @Nullable ErrorCode errorCode) {
+        try {
+            appendEvent(request, formatOutcome(errorCode));
+        } catch (IOException e) {
+            LOGGER.error("Cannot write the audit log", e);
+        }
+    }
+
+    private void appendEvent(Request request, String outcome) throws IOException {
+        String auditId = Objects.requireNonNullElseGet(
+                request.getAuditId(), () -> UUID.randomUUID().toString());
+        auditLog.appendEvent(new AuditLog.Event(
+                auditId,
+                getPrincipalName(request),
+                request.getClientAddress(),
+                getEndpointName(request),
+                request.getParameters().summarize(),
+                outcome));
+        request.setAuditId(auditId);
+    }
+
+    void recordCompletion(Request request, @Nullable ErrorCode errorCode) {
+        long elapsedNanos = request.getElapsedNanos();
+        SeriesKey key = new SeriesKey(getEndpointName(request), formatOutcome(errorCode));
+        timers.computeIfAbsent(key, this::registerTimer).record(elapsedNanos, TimeUnit.NANOSECONDS);
+        Endpoint endpoint = request.getEndpoint();
+        // Exports, imports and admin calls take long by design, and the audit log has their times.
+        if (elapsedNanos >= slowQueryNanos
+                && endpoint != null
+                && endpoint.execution() != Endpoint.Execution.AUDITED
+                && acquireSlowQueryPermit()) {
+            SLOW_QUERY_LOGGER.warn(
+                    "{} took {} ms: outcome={} principal={} client={} parameters={}",
+                    key.endpointName(),
+                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    key.outcome(),
+                    getPrincipalName(request),
+                    request.getClientAddress(),
+                    Json.MAPPER.valueToTree(request.getParameters().summarize()));
+        }
+    }
+
+    private boolean acquireSlowQueryPermit() {
+        long now = System.nanoTime();
+        long next = nextSlowQueryLogNanos.get();
+        return now - next >= 0 && nextSlowQueryLogNanos.compareAndSet(next, now + SLOW_QUERY_LOG_INTERVAL_NANOS);
+    }
+
+    private Timer registerTimer(SeriesKey key) {
+        return Timer.builder("orthant.http.requests")
+                .description("Time from a request's first header to the last byte of its response")
+                .tags("endpoint", key.endpointName(), "outcome", key.outcome())
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(metrics);
+    }
+
+    private static String getEndpointName(Request request) {
+        Endpoint endpoint = request.getEndpoint();
+        return endpoint == null ? "unknown" : endpoint.getName();
+    }
+
+    private static String getPrincipalName(Request request) {
+        Principal principal = request.getPrincipal();
+        return principal == null ? "none" : principal.name();
+    }
+
+    private static String formatOutcome(@Nullable ErrorCode errorCode) {
+        return errorCode == null ? SUCCEEDED : errorCode.getWireName();
+    }
+}

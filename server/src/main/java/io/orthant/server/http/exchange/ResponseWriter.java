@@ -1,0 +1,153 @@
+package io.orthant.server.http.exchange;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes one response, and reports its end once, also if the connection closes. Runs on the connection's thread. */
+final class ResponseWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResponseWriter.class);
+
+    private final ConnectionHandler connection;
+    private final Dispatcher dispatcher;
+    private final Request request;
+    private final Runnable completionListener;
+    private boolean isKeepAlive;
+    private boolean isHeadWritten;
+
+    ResponseWriter(ConnectionHandler connection, Dispatcher dispatcher, Request request, Runnable completionListener) {
+        this.connection = connection;
+        this.dispatcher = dispatcher;
+        this.request = request;
+        this.completionListener = completionListener;
+        this.isKeepAlive = HttpUtil.isKeepAlive(request.getHead());
+    }
+
+    boolean isKeepAlive() {
+        return isKeepAlive;
+    }
+
+    void disableKeepAlive() {
+        isKeepAlive = false;
+    }
+
+    void writeContinue() {
+        connection
+                .getChannel()
+                .writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+
+    void writeResponse(Response response) {
+        switch (response) {
+            case Response.Buffered buffered -> writeBuffered(buffered);
+            case Response.Streamed streamed -> requestBlock(streamed);
+        }
+    }
+
+    private void writeBuffered(Response.Buffered response) {
+        dispatcher.runAfterAudit(request, response.errorCode(), () -> {
+            FullHttpResponse message = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    HttpResponseStatus.valueOf(response.status()),
+                    Unpooled.wrappedBuffer(response.body()));
+            setHeaders(message, response.contentType(), response.headers());
+            HttpUtil.setContentLength(message, response.body().length);
+            writeMessage(message).addListener(_ -> reportCompletion(response.errorCode()));
+        });
+    }
+
+    /** Holds one block at a time; the socket's buffer keeps the client busy while the next one is produced. */
+    private void requestBlock(Response.Streamed response) {
+        connection.setTimeout(null);
+        response.stream()
+                .readBlock()
+                .whenCompleteAsync(
+                        (block, failure) -> {
+                            if (failure != null) {
+                                abortStream(response, failure);
+                            } else {
+                                writeBlock(response, block);
+                            }
+                        },
+                        connection.getChannel().eventLoop());
+    }
+
+    /** The head waits for the first block, so that an early failure still gets its status code. */
+    private void writeBlock(Response.Streamed response, @Nullable ByteBuffer block) {
+        if (!isHeadWritten) {
+            isHeadWritten = true;
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            setHeaders(head, response.contentType(), response.headers());
+            HttpUtil.setTransferEncodingChunked(head, true);
+            connection.getChannel().write(head);
+        }
+        if (block == null) {
+            response.stream().close();
+            dispatcher.runAfterAudit(
+                    request,
+                    null,
+                    () -> writeMessage(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> reportCompletion(null)));
+            return;
+        }
+        writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(block))).addListener(written -> {
+            if (written.isSuccess()) {
+                requestBlock(response);
+            } else {
+                abortStream(response, Request.createDisconnectError());
+            }
+        });
+    }
+
+    /** Closes the connection without the last chunk, which every HTTP/1.1 client reports as an error. */
+    private void abortStream(Response.Streamed response, Throwable failure) {
+        response.stream().close();
+        if (!isHeadWritten) {
+            writeBuffered(JsonResponses.encodeFailure(failure, request.getParameters()));
+            return;
+        }
+        OrthantException error = JsonResponses.toError(failure);
+        if (error.getCode() != ErrorCode.TRANSPORT) {
+            LOGGER.warn("Aborted an export to {}: {}", request.getClientAddress(), error.getMessage());
+        }
+        disableKeepAlive();
+        dispatcher.runAfterAudit(request, error.getCode(), () -> reportCompletion(error.getCode()));
+    }
+
+    private ChannelFuture writeMessage(HttpObject message) {
+        connection.setTimeout(ConnectionHandler.IDLE_TIMEOUT);
+        return connection.getChannel().writeAndFlush(message);
+    }
+
+    private void setHeaders(HttpResponse message, String contentType, Map<String, String> extraHeaders) {
+        HttpHeaders headers = message.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set("x-content-type-options", "nosniff");
+        extraHeaders.forEach(headers::set);
+        HttpUtil.setKeepAlive(headers, request.getHead().protocolVersion(), isKeepAlive);
+    }
+
+    private void reportCompletion(@Nullable ErrorCode errorCode) {
+        dispatcher.completeRequest(request, errorCode);
+        completionListener.run();
+    }
+}

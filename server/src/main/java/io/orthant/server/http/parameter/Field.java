@@ -1,0 +1,38 @@
+package io.orthant.server.http.parameter;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+
+/**
+ * A named request parameter.
+ *
+ * @param isText whether a query string's value is text even if it looks like a number or a Boolean
+ */
+public record Field<T>(String name, boolean isText, ValueReader<T> reader) {
+    /** Reads the value at the parser's current token, and throws {@link IllegalArgumentException} for an invalid one. */
+    public interface ValueReader<T> {
+        T readValue(JsonParser parser) throws IOException;
+    }
+
+    public static Field<String> ofText(String name) {
+        return new Field<>(name, true, JsonValues::readText);
+    }
+
+    public static Field<String> ofTag(String name) {
+        return new Field<>(name, true, JsonValues::readTag);
+    }
+
+    public static Field<Boolean> ofBoolean(String name) {
+        return new Field<>(name, false, JsonValues::readBoolean);
+    }
+
+    /** Values above {@code limit} are {@code limit_exceeded}. */
+    public static Field<Integer> ofPositiveInteger(String name, int limit) {
+        return new Field<>(name, false, parser -> JsonValues.readPositiveInteger(parser, limit));
+    }
+
+    /** The values are the constants' names in lower case. */
+    public static <E extends Enum<E>> Field<E> ofEnum(String name, Class<E> type) {
+        return new Field<>(name, true, parser -> JsonValues.readEnum(parser, type));
+    }
+}

@@ -1,0 +1,62 @@
+package io.orthant.server.http.parameter;
+
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.server.security.Role;
+import java.util.List;
+
+/** The parameters of the HTTP API. */
+public final class Fields {
+    /** What an import does with a tag's existing members. */
+    public enum ImportMode {
+        ADD,
+        REPLACE
+    }
+
+    /** A day: longer than any drain, and far from overflowing in nanoseconds. */
+    private static final int MAX_TIMEOUT_MILLIS = 86_400_000;
+
+    private static final int MAX_PAGE_SIZE = 1_000_000;
+
+    public static final Field<Integer> TIMEOUT_MS = Field.ofPositiveInteger("timeout_ms", MAX_TIMEOUT_MILLIS);
+    public static final Field<Boolean> IDS_AS_STRINGS = Field.ofBoolean("ids_as_strings");
+
+    public static final Field<String> EXPRESSION = Field.ofText("expression");
+    public static final Field<List<String>> EXPRESSIONS = createList("expressions", JsonValues::readText);
+    public static final Field<Long> FROM_ID = new Field<>("from_id", false, JsonValues::readId);
+
+    /** The exclusive {@code to_id} minus one, since 2^63 is a valid bound. */
+    public static final Field<Long> LAST_ID = new Field<>("to_id", false, JsonValues::readLastId);
+
+    public static final Field<Boolean> ALLOW_UNKNOWN_TAGS = Field.ofBoolean("allow_unknown_tags");
+    public static final Field<Integer> LIMIT = Field.ofPositiveInteger("limit", MAX_PAGE_SIZE);
+    public static final Field<Integer> TOP = Field.ofPositiveInteger("top", Integer.MAX_VALUE);
+    public static final Field<String> PREFIX = new Field<>("prefix", true, JsonValues::readPrefix);
+    public static final Field<String> FROM_TAG = new Field<>("from_tag", true, JsonValues::readPrefix);
+    public static final Field<String> TAG = Field.ofTag("tag");
+    public static final Field<List<String>> TAGS = createList("tags", JsonValues::readTag);
+    public static final Field<ExportFormat> EXPORT_FORMAT = Field.ofEnum("format", ExportFormat.class);
+
+    public static final Field<Updates> UPDATES = new Field<>("updates", false, UpdatesReader::readUpdates);
+    public static final Field<long[]> USER_IDS = new Field<>("user_ids", false, UpdatesReader::readUserIds);
+    public static final Field<String> PRODUCER_ID = Field.ofText("producer_id");
+    public static final Field<Long> SEQUENCE = new Field<>("sequence", false, JsonValues::readId);
+    public static final Field<ImportFormat> IMPORT_FORMAT = Field.ofEnum("format", ImportFormat.class);
+    public static final Field<ImportMode> IMPORT_MODE = Field.ofEnum("mode", ImportMode.class);
+
+    public static final Field<Long> AT_ID = new Field<>("at_id", false, JsonValues::readId);
+    public static final Field<Long> RANGE_ID = new Field<>("range_id", false, JsonValues::readId);
+    public static final Field<String> FROM_NODE = Field.ofText("from_node");
+    public static final Field<String> TO_NODE = Field.ofText("to_node");
+    public static final Field<String> NODE_ID = Field.ofText("node_id");
+    public static final Field<Integer> NODE_COUNT = Field.ofPositiveInteger("node_count", Integer.MAX_VALUE);
+    public static final Field<String> NAME = Field.ofText("name");
+    public static final Field<List<Role>> ROLES =
+            createList("roles", parser -> JsonValues.readEnum(parser, Role.class));
+
+    private Fields() {}
+
+    private static <T> Field<List<T>> createList(String name, Field.ValueReader<T> elementReader) {
+        return new Field<>(name, false, parser -> JsonValues.readList(parser, elementReader));
+    }
+}

@@ -1,0 +1,193 @@
+package io.orthant.server.http.parameter;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.Json;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The validated parameters of one request. A null value counts as absent; unknown and repeated names are errors. */
+public final class Parameters {
+    public static final Parameters EMPTY = new Parameters();
+
+    private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,30}");
+    private static final Pattern PLAIN_NAME = Pattern.compile("[\\w-]{1,40}");
+
+    /** Jackson's own way to quote a location inside a message, which names its configuration. */
+    private static final Pattern NESTED_SOURCE = Pattern.compile("Source: [^;]*; ");
+
+    /** Keeps one request from filling a log. */
+    private static final int MAX_LOGGED_CHARS = 4096;
+
+    private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
+
+    private Parameters() {}
+
+    /** Parses a JSON object from the first {@code length} of {@code bytes}; an empty body has no fields. */
+    public static Parameters parseJson(byte[] bytes, int length, List<Field<?>> fields) {
+        try (JsonParser parser = Json.MAPPER.getFactory().createParser(bytes, 0, length)) {
+            return parser.nextToken() == null ? EMPTY : readObject(parser, fields);
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String position =
+                    location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+            String reason = NESTED_SOURCE.matcher(e.getOriginalMessage()).replaceAll("");
+            throw createError("the body is not valid JSON" + position + ": " + reason);
+        } catch (CharConversionException e) {
+            throw createError("the body is not valid UTF-8: " + e.getMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Parses a decoded query string by the same rules as a JSON object. */
+    public static Parameters parseQuery(Map<String, List<String>> query, List<Field<?>> fields) {
+        try (TokenBuffer tokens = new TokenBuffer(null, false)) {
+            tokens.writeStartObject();
+            for (Map.Entry<String, List<String>> entry : query.entrySet()) {
+                Field<?> field = findField(fields, entry.getKey());
+                for (String value : entry.getValue()) {
+                    tokens.writeFieldName(entry.getKey());
+                    writeQueryValue(tokens, value, field == null || field.isText());
+                }
+            }
+            tokens.writeEndObject();
+            return readObject(tokens.asParserOnFirstToken(), fields);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void writeQueryValue(TokenBuffer tokens, String value, boolean isText) throws IOException {
+        if (!isText && INTEGER.matcher(value).matches()) {
+            BigInteger number = new BigInteger(value);
+            if (number.bitLength() < Long.SIZE) {
+                tokens.writeNumber(number.longValue());
+            } else {
+                tokens.writeNumber(number);
+            }
+        } else if (!isText && (value.equals("true") || value.equals("false"))) {
+            tokens.writeBoolean(Boolean.parseBoolean(value));
+        } else {
+            tokens.writeString(value);
+        }
+    }
+
+    private static Parameters readObject(JsonParser parser, List<Field<?>> fields) throws IOException {
+        Parameters parameters = new Parameters();
+        try {
+            JsonValues.expectToken(parser, JsonToken.START_OBJECT, "a JSON object");
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                Field<?> field = findField(fields, name);
+                if (field == null) {
+                    throw JsonValues.createUnknownFieldError(
+                            name, fields.stream().map(Field::name).toList());
+                }
+                if (parameters.values.containsKey(name)) {
+                    throw JsonValues.createDuplicateFieldError();
+                }
+                boolean isNull = parser.nextToken() == JsonToken.VALUE_NULL;
+                parameters.values.put(name, isNull ? null : field.reader().readValue(parser));
+            }
+        } catch (IllegalArgumentException e) {
+            throw createError(formatPath(parser.getParsingContext()) + ": " + e.getMessage());
+        } catch (OrthantException e) {
+            throw new OrthantException(e.getCode(), formatPath(parser.getParsingContext()) + ": " + e.getDetail());
+        }
+        if (parser.nextToken() != null) {
+            throw createError("the body has more content after its JSON object");
+        }
+        return parameters;
+    }
+
+    private static @Nullable Field<?> findField(List<Field<?>> fields, String name) {
+        for (Field<?> field : fields) {
+            if (field.name().equals(name)) {
+                return field;
+            }
+        }
+        return null;
+    }
+
+    /** Returns a path such as {@code updates[3].user_ids[0]}. */
+    private static String formatPath(JsonStreamContext innermost) {
+        StringBuilder path = new StringBuilder();
+        for (JsonStreamContext context = innermost; context != null; context = context.getParent()) {
+            String name = context.getCurrentName();
+            if (context.inObject() && name != null) {
+                path.insert(0, "." + (PLAIN_NAME.matcher(name).matches() ? name : TagNames.describe(name)));
+            } else if (context.inArray() && context.hasCurrentIndex()) {
+                path.insert(0, "[" + context.getCurrentIndex() + "]");
+            }
+        }
+        return path.isEmpty() ? "body" : path.substring(1);
+    }
+
+    /** Returns an {@code invalid_request} error. */
+    public static OrthantException createError(String detail) {
+        return new OrthantException(ErrorCode.INVALID_REQUEST, detail);
+    }
+
+    @SuppressWarnings("unchecked") // Only the field's own reader stores a value under its name.
+    public <T> @Nullable T find(Field<T> field) {
+        return (T) values.get(field.name());
+    }
+
+    public <T> T getOrDefault(Field<T> field, T defaultValue) {
+        return Objects.requireNonNullElse(find(field), defaultValue);
+    }
+
+    public <T> T require(Field<T> field) {
+        T value = find(field);
+        if (value == null) {
+            throw createError("the field \"" + field.name() + "\" is required");
+        }
+        return value;
+    }
+
+    /** Returns the interval of {@code from_id} and {@code to_id}. */
+    public IdInterval getInterval() {
+        long firstId = getOrDefault(Fields.FROM_ID, 0L);
+        long lastId = getOrDefault(Fields.LAST_ID, Long.MAX_VALUE);
+        if (lastId < firstId - 1) {
+            throw createError("from_id " + firstId + " is greater than to_id " + (lastId + 1));
+        }
+        return new IdInterval(firstId, lastId);
+    }
+
+    /** Returns the values as text for a log. Lists of user IDs are personal data, so only their sizes appear. */
+    public Map<String, Object> summarize() {
+        Map<String, Object> summary = new LinkedHashMap<>();
+        values.forEach((name, value) -> {
+            if (value != null) {
+                String text = switch (value) {
+                    case Updates updates -> updates.submittedPairCount() + " pairs";
+                    case long[] userIds -> userIds.length + " IDs";
+                    case Long lastId when name.equals(Fields.LAST_ID.name()) -> Long.toUnsignedString(lastId + 1);
+                    case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+                    default -> value.toString();
+                };
+                summary.put(
+                        name, text.length() > MAX_LOGGED_CHARS ? text.substring(0, MAX_LOGGED_CHARS) + "..." : text);
+            }
+        });
+        return summary;
+    }
+}

@@ -1,0 +1,10 @@
+package io.orthant.server.http.parameter;
+
+import io.orthant.bitmap.ids.UpdateBatch;
+
+/**
+ * The validated content of an update request.
+ *
+ * @param submittedPairCount counts repeated pairs too, unlike the batch
+ */
+public record Updates(UpdateBatch batch, long submittedPairCount) {}

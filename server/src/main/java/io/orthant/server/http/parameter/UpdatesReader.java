@@ -1,0 +1,100 @@
+package io.orthant.server.http.parameter;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads the {@code updates} array straight into a batch, with no object per update. */
+final class UpdatesReader {
+    private static final int MAX_PAIR_COUNT = 1_000_000;
+    private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids");
+
+    private final JsonParser parser;
+    private long[] userIds = new long[16];
+    private int pairCount;
+
+    private UpdatesReader(JsonParser parser) {
+        this.parser = parser;
+    }
+
+    static Updates readUpdates(JsonParser parser) throws IOException {
+        JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
+        UpdatesReader reader = new UpdatesReader(parser);
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            reader.readUpdate(batch);
+        }
+        return new Updates(batch.build(), reader.pairCount);
+    }
+
+    static long[] readUserIds(JsonParser parser) throws IOException {
+        UpdatesReader reader = new UpdatesReader(parser);
+        int idCount = reader.readIds();
+        return Arrays.copyOf(reader.userIds, idCount);
+    }
+
+    private void readUpdate(UpdateBatch.Builder batch) throws IOException {
+        JsonValues.expectToken(parser, JsonToken.START_OBJECT, "an object");
+        UpdateBatch.Kind kind = null;
+        String tag = null;
+        int idCount = -1;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            switch (name) {
+                case "op" -> {
+                    requireFirstOccurrence(kind == null);
+                    kind = readKind();
+                }
+                case "tag" -> {
+                    requireFirstOccurrence(tag == null);
+                    tag = JsonValues.readTag(parser);
+                }
+                case "user_ids" -> {
+                    requireFirstOccurrence(idCount < 0);
+                    idCount = readIds();
+                }
+                default -> throw JsonValues.createUnknownFieldError(name, FIELD_NAMES);
+            }
+        }
+        if (kind == null || tag == null || idCount < 0) {
+            String missingName = kind == null ? "op" : tag == null ? "tag" : "user_ids";
+            throw new IllegalArgumentException("the field \"" + missingName + "\" is required");
+        }
+        batch.append(kind, tag, userIds, idCount);
+    }
+
+    private UpdateBatch.Kind readKind() throws IOException {
+        return switch (parser.getText()) {
+            case "add" -> UpdateBatch.Kind.ADD;
+            case "remove" -> UpdateBatch.Kind.REMOVE;
+            default -> throw JsonValues.createMismatch(parser, "\"add\" or \"remove\"");
+        };
+    }
+
+    private int readIds() throws IOException {
+        JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
+        int idCount = 0;
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (++pairCount > MAX_PAIR_COUNT) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_PAIR_COUNT + " user IDs in one request");
+            }
+            if (idCount == userIds.length) {
+                userIds = Arrays.copyOf(userIds, 2 * idCount);
+            }
+            userIds[idCount++] = JsonValues.readId(parser);
+        }
+        return idCount;
+    }
+
+    private static void requireFirstOccurrence(boolean isFirst) {
+        if (!isFirst) {
+            throw JsonValues.createDuplicateFieldError();
+        }
+    }
+}
