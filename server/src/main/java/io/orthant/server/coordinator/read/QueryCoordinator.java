@@ -1,6 +1,9 @@
 package io.orthant.server.coordinator.read;
 
-import io.orthant.client.api.*;
+import io.micrometer.core.instrument.Counter;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
 import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
@@ -9,63 +12,282 @@ import io.orthant.client.api.OverlapResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
+import io.orthant.server.coordinator.read.fanout.Dispatcher;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.coordinator.read.service.AsyncSemaphore;
+import io.orthant.server.coordinator.read.service.FrameService;
+import io.orthant.server.coordinator.read.service.PinTable;
+import io.orthant.server.coordinator.read.service.SelectService;
+import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entry point of all queries. Any thread may call it. Futures fail with an {@code OrthantException}; cancelling one
+ * The entry point of all queries. Any thread may call it. Futures fail with an {@link OrthantException}; cancelling one
  * cancels its query. They complete on the event loop or a worker, so dependent actions must not block.
  *
- * <p>Methods parse expressions on the calling thread and throw {@code ExpressionException} for a malformed one. Tag names
- * and prefixes outside expressions must be normalized.
+ * <p>Methods validate on the calling thread, and throw {@code ExpressionException} for a malformed expression and {@link
+ * OrthantException} past a limit. Tag names and prefixes outside expressions must be normalized.
  */
 public final class QueryCoordinator {
-    public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {}
+    private static final int MAX_COUNTS_EXPRESSION_COUNT = 1_024;
 
-    /** Registers the message handlers. Only the event loop may call it. */
-    public void start() {}
+    /** Each range returns the whole matrix: 32 KiB at this size. */
+    private static final int MAX_OVERLAP_EXPRESSION_COUNT = 64;
+
+    private static final int MAX_PAGE_SIZE = 1_000_000;
+
+    /** Larger pages queue with the wide breakdowns; 2,048 pages of this size take 64 MiB. */
+    private static final int MAX_SMALL_PAGE_SIZE = 4_096;
+
+    /** The largest page takes about 30 MB on its way to JSON, and a breakdown over 600,000 tags about 64 MB. */
+    private static final long HEAP_BYTES_PER_LARGE_RESULT = 128L << 20;
+
+    private final ReadContext.Services services;
+    private final EventLoop loop;
+    private final PinTable pins;
+    private final FrameService frameService;
+    private final SelectService selectService;
+    private final TagCountService tagCountService;
+    private final AdmissionControl admission;
+    private final AsyncSemaphore largeResults;
+    private final Counter refusalCounter;
+    private final long maxExportCount;
+    private int exportCount;
+
+    public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
+        this(environment, transport, replicas, view, FanOut.readProperty());
+    }
+
+    public QueryCoordinator(
+            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, FanOut fanOut) {
+        loop = environment.loop();
+        RpcClient rpc = new RpcClient(environment, transport);
+        services = new ReadContext.Services(
+                environment, transport, view, rpc, new Dispatcher(environment, view, rpc, fanOut));
+        pins = new PinTable(loop);
+        frameService = new FrameService(environment, replicas, pins);
+        selectService = new SelectService(environment, pins);
+        tagCountService = new TagCountService(environment, pins, rpc);
+        admission = new AdmissionControl(loop.getNanoTime());
+        largeResults =
+                new AsyncSemaphore(loop, Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_LARGE_RESULT, 1, 16));
+        refusalCounter = environment.metrics().counter("orthant.read.refusals");
+        maxExportCount = environment.heapBytes() / 3 / Export.MEMORY_BYTES;
+    }
+
+    /** Starts serving the requests of other coordinators. Only the event loop may call it. */
+    public void start() {
+        services.rpc().start(services.environment().random());
+        pins.start(services.transport());
+        new RpcServer(loop, services.transport()).start((request, call) -> {
+            switch (request) {
+                case Request.Frame frame -> frameService.handleFrame(frame, call);
+                case Request.Delegate delegate -> services.dispatcher().handleDelegate(delegate, call);
+                case Request.SelectIds select -> selectService.handleRequest(select, call);
+                case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
+            }
+        });
+    }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        return submitJob(
+                job, options, answer -> new CountResponse(answer.result().values()[0], answer.findUnverifiedTags()));
     }
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        checkBounds("the number of expressions", expressions.size(), 0, MAX_COUNTS_EXPRESSION_COUNT);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions, options);
+        return submitJob(
+                job, options, answer -> new CountsResponse(answer.result().values(), answer.findUnverifiedTags()));
     }
 
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        int size = expressions.size();
+        checkBounds("the number of expressions", size, 0, MAX_OVERLAP_EXPRESSION_COUNT);
+        return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions, options), options, answer -> {
+            long[][] matrix = new long[size][];
+            Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
+            return new OverlapResponse(matrix, answer.findUnverifiedTags());
+        });
     }
 
     public CompletableFuture<BreakdownResponse> computeBreakdown(
             String expression, TagSelection selection, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        TagReport report = TagReport.ofBreakdown(expression, selection, options);
+        return submitResult(report.isWide(), options, context -> report.readBreakdown(context, selection.top()));
     }
 
     public CompletableFuture<UsersResponse> listUsers(String expression, int limit, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        return submitResult(limit > MAX_SMALL_PAGE_SIZE, options, context -> UserPage.readPage(context, job, limit));
     }
 
     public CompletableFuture<TagsResponse> listTags(
             String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        TagReport report = TagReport.ofListing(prefix, fromTag, limit, options);
+        return submitResult(report.isWide(), options, report::readListing);
     }
 
+    /** Checks the tags and that every range is available, so that these errors precede the first byte. */
     public CompletableFuture<ExportStream> openExport(String expression, ExportFormat format, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        // The header of a Roaring bitmap depends on all ranges, while text needs one range at a time.
+        boolean isRoaring = format == ExportFormat.ROARING64;
+        return submitRequest(options, false, context -> {
+            if (exportCount >= maxExportCount) {
+                return CompletableFuture.failedFuture(
+                        createRefusal("this node already streams " + exportCount + " exports"));
+            }
+            exportCount++;
+            long pinId = isRoaring ? context.createPinId() : Job.NO_PIN;
+            return job.run(context, Query.Mode.BULK, pinId)
+                    .<ExportStream>thenApply(answer -> new Export(
+                            context,
+                            new PinnedAudience(
+                                    expression, pinId, answer.result().tiles(), context, isRoaring),
+                            format,
+                            answer.unverifiedTags(),
+                            () -> exportCount--))
+                    .whenComplete((_, failure) -> exportCount -= failure == null ? 0 : 1);
+        });
     }
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        return submitRequest(
+                options,
+                false,
+                context -> job.run(context, Query.Mode.BULK, Job.NO_PIN).thenApply(ExportPlan::of));
     }
 
     /** Fails with {@code unknown_tag} as a count would, without evaluating; otherwise returns the unverified tags. */
     public CompletableFuture<List<String>> verifyTags(String expression, ReadOptions options) {
-        throw new UnsupportedOperationException();
+        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(expression), options);
+        return job.operands().isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : submitJob(job, options, CheckedJob.Answer::unverifiedTags);
+    }
+
+    /** Pins fresh versions that tile the interval on the nodes that hold them, for {@link PinTable#EXPIRY_NANOS}. */
+    public CompletableFuture<List<PinnedRange>> pinRanges(ReadOptions options) {
+        return submitRequest(options, false, context -> {
+            Job job = new Job(Job.Kind.CHECK_TAGS, List.of(), 0, context.createPinId());
+            return context.runJob(job, options.interval(), Query.Mode.ITEMIZED)
+                    .thenApply(result -> result.tiles().stream()
+                            .map(tile -> new PinnedRange(
+                                    tile.getInterval(),
+                                    tile.nodeId(),
+                                    job.pinId(),
+                                    tile.evaluation().appliedIndex()))
+                            .toList());
+        });
+    }
+
+    /** Returns a version that is pinned on this node, or null if the pin is gone. Only the event loop may call it. */
+    public @Nullable RangeVersion findPinnedVersion(PinnedRange range) {
+        return pins.findVersion(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
+    }
+
+    static void checkBounds(String name, int value, int minimum, int maximum) {
+        if (value < minimum) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, name + " is " + value + "; it must be at least " + minimum);
+        }
+        if (value > maximum) {
+            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, name + " is " + value + "; the limit is " + maximum);
+        }
+    }
+
+    private <T> CompletableFuture<T> submitJob(
+            CheckedJob job, ReadOptions options, Function<CheckedJob.Answer, T> converter) {
+        return submitRequest(options, job.isCheap(), context -> job.run(context).thenApply(converter));
+    }
+
+    private <T> CompletableFuture<T> submitResult(
+            boolean isLarge, ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
+        return submitRequest(
+                options,
+                false,
+                !isLarge
+                        ? reader
+                        : context -> {
+                            CompletableFuture<ReadContext> permit = new CompletableFuture<>();
+                            largeResults.acquirePermit(() -> permit.complete(context));
+                            return permit.thenCompose(_ -> context.hasEnded()
+                                            ? CompletableFuture.failedFuture(context.createTimeout())
+                                            : reader.apply(context))
+                                    .whenComplete((_, _) -> loop.execute(largeResults::releasePermit));
+                        });
+    }
+
+    private <T> CompletableFuture<T> submitRequest(
+            ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        long startNanos = loop.getNanoTime();
+        ReadContext context =
+                new ReadContext(services, options, startNanos + options.getTimeoutNanos(), result::isDone);
+        loop.execute(() -> {
+            if (!services.view().isReady()) {
+                result.completeExceptionally(new OrthantException(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "this node is not ready: it has not joined a cluster or has no routes yet",
+                        ReadContext.toFailedRanges(List.of(options.interval()))));
+            } else if (!admission.tryAdmit(
+                    loop.getNanoTime(), services.view().getNodes().size())) {
+                result.completeExceptionally(
+                        createRefusal("this node has more queries in progress than the cluster can answer in time"));
+            } else {
+                runRequest(context, isCheap, reader, result);
+            }
+        });
+        return result;
+    }
+
+    private <T> void runRequest(
+            ReadContext context,
+            boolean isCheap,
+            Function<ReadContext, CompletableFuture<T>> reader,
+            CompletableFuture<T> result) {
+        long startNanos = loop.getNanoTime();
+        EventLoop.Timer timer = loop.schedule(
+                Math.max(0, context.deadlineNanos() - startNanos),
+                () -> result.completeExceptionally(context.createTimeout()));
+        CompletableFuture<?> _ = reader.apply(context).whenComplete((value, failure) -> {
+            OrthantException error = failure == null ? null : OrthantException.from(failure);
+            if (error != null) {
+                result.completeExceptionally(error);
+            } else if (!result.complete(value) && value instanceof ExportStream unclaimed) {
+                unclaimed.close();
+            }
+            loop.execute(() -> {
+                timer.cancel();
+                admission.release();
+                if (isCheap && (error == null || error.getCode() == ErrorCode.TIMEOUT)) {
+                    admission.recordLatency(loop.getNanoTime() - startNanos);
+                }
+            });
+        });
+    }
+
+    private OrthantException createRefusal(String detail) {
+        refusalCounter.increment();
+        return new OrthantException(ErrorCode.OVERLOADED, detail);
     }
 }

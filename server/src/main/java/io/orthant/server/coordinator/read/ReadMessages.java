@@ -1,10 +1,18 @@
 package io.orthant.server.coordinator.read;
 
+import io.orthant.server.coordinator.read.protocol.Message;
 import java.util.List;
 
 /** The messages of the read protocol. */
 public final class ReadMessages {
-    public static final List<Class<? extends Record>> TYPES = List.of();
+    public static final List<Class<? extends Record>> TYPES = List.of(
+            Message.Call.class,
+            Message.Reply.class,
+            Message.Cancel.class,
+            Message.Ping.class,
+            Message.Pong.class,
+            Message.RenewPin.class,
+            Message.ReleasePin.class);
 
     private ReadMessages() {}
 }

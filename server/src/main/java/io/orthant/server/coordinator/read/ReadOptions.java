@@ -1,10 +1,18 @@
 package io.orthant.server.coordinator.read;
 
 import io.orthant.bitmap.IdInterval;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The options of every query.
  *
  * @param timeoutMillis limits the whole query; for an export, the wait for each range
  */
-public record ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis) {}
+public record ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis) {
+    /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
+    private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+    long getTimeoutNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));
+    }
+}

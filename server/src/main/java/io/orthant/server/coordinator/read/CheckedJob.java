@@ -1,0 +1,159 @@
+package io.orthant.server.coordinator.read;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Operand;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.service.NearMatches;
+import io.orthant.server.placement.Route;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed job that also checks that its tags exist. There is no global tag dictionary (I7): a tag is unknown only if a
+ * fresh version of every range lacks it.
+ *
+ * @param operands empty if unknown tags are allowed
+ * @param isCheap whether the job may share frames with others, which then wait for it
+ */
+record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
+    /** About six typical counts. */
+    private static final int MAX_CHEAP_OPERAND_COUNT = 128;
+
+    /** Bounds a frame, which every node parses. One expression of 1,024 longest names fits. */
+    private static final int MAX_TEXT_LENGTH = 1 << 20;
+
+    private static final int MAX_CHEAP_TEXT_LENGTH = 8 << 10;
+
+    /** Near matches are a courtesy: they cover a few tags, come from a few ranges, and do not delay the error much. */
+    private static final int MAX_DESCRIBED_OPERAND_COUNT = 5;
+
+    private static final int MAX_SUGGESTING_RANGE_COUNT = 64;
+    private static final long SUGGESTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** {@code unverifiedTags} are the operands that only unavailable ranges outside the interval might know. */
+    record Answer(JobResult result, List<String> unverifiedTags) {
+        /** Responses omit the field when it is empty. */
+        @Nullable
+        List<String> findUnverifiedTags() {
+            return unverifiedTags.isEmpty() ? null : unverifiedTags;
+        }
+    }
+
+    /** Any thread may call it. */
+    static CheckedJob parse(Job.Kind kind, List<String> texts, ReadOptions options) {
+        long textLength = texts.stream().mapToLong(String::length).sum();
+        if (textLength > MAX_TEXT_LENGTH) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the expressions and tags have " + textLength + " characters; the limit is " + MAX_TEXT_LENGTH);
+        }
+        List<Expression> expressions =
+                texts.stream().map(ExpressionParser::parse).toList();
+        List<Operand> operands = Operand.listAll(expressions);
+        List<Operand> checkedOperands = options.allowsUnknownTags() ? List.of() : operands;
+        Job job = new Job(kind, List.copyOf(texts), checkedOperands.size(), Job.NO_PIN);
+        boolean isCheap = operands.size() + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
+                && textLength <= MAX_CHEAP_TEXT_LENGTH
+                && operands.stream().noneMatch(Operand::isPrefix);
+        return new CheckedJob(job, checkedOperands, isCheap);
+    }
+
+    CompletableFuture<Answer> run(ReadContext context) {
+        return run(context, isCheap ? Query.Mode.SHARED : Query.Mode.BULK, Job.NO_PIN);
+    }
+
+    /** Runs the job over the request's interval. If it succeeds, the caller must release the pin. */
+    CompletableFuture<Answer> run(ReadContext context, Query.Mode mode, long pinId) {
+        return context.runJob(
+                        pinId == Job.NO_PIN ? job : job.withPin(pinId),
+                        context.options().interval(),
+                        mode)
+                .thenCompose(result -> {
+                    if (result.missingOperands().length == 0) {
+                        return CompletableFuture.completedFuture(new Answer(result, List.of()));
+                    }
+                    return verifyMissing(context, selectMissing(operands, result))
+                            .thenApply(unverified -> new Answer(result, unverified))
+                            .whenComplete((_, failure) -> {
+                                if (failure != null) {
+                                    context.releasePin(pinId, result.tiles());
+                                }
+                            });
+                });
+    }
+
+    private static CompletableFuture<List<String>> verifyMissing(ReadContext context, List<Operand> missing) {
+        if (context.options().interval().equals(IdInterval.ALL)) {
+            return rejectUnknown(context, missing);
+        }
+        // Ranges outside the interval get half of the remaining time, so that they cannot make the query fail (P4).
+        Job check = new Job(
+                Job.Kind.CHECK_TAGS, missing.stream().map(Operand::toExpression).toList(), missing.size(), Job.NO_PIN);
+        return context.withTimeout((context.deadlineNanos() - context.getNanoTime()) / 2)
+                .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
+                .thenCompose(result -> {
+                    List<Operand> stillMissing = selectMissing(missing, result);
+                    if (result.status() == JobResult.Status.COMPLETE && !stillMissing.isEmpty()) {
+                        return rejectUnknown(context, stillMissing);
+                    }
+                    return CompletableFuture.completedFuture(stillMissing.stream()
+                            .map(operand -> operand.isPrefix() ? operand.name() + "*" : operand.name())
+                            .toList());
+                });
+    }
+
+    private static List<Operand> selectMissing(List<Operand> operands, JobResult result) {
+        return BitSet.valueOf(result.missingOperands()).stream()
+                .mapToObj(operands::get)
+                .toList();
+    }
+
+    private static CompletableFuture<List<String>> rejectUnknown(ReadContext context, List<Operand> unknown) {
+        ReadContext limited = context.withTimeout(
+                Math.min(SUGGESTION_TIMEOUT_NANOS, (context.deadlineNanos() - context.getNanoTime()) / 2));
+        CompletableFuture<String> detail = CompletableFuture.completedFuture("");
+        for (Operand operand : unknown.subList(0, Math.min(unknown.size(), MAX_DESCRIBED_OPERAND_COUNT))) {
+            detail = detail.thenCombine(describeUnknown(limited, operand), (earlier, text) -> earlier + text + "; ");
+        }
+        int otherCount = unknown.size() - MAX_DESCRIBED_OPERAND_COUNT;
+        return detail.thenApply(text -> {
+            throw new OrthantException(
+                    ErrorCode.UNKNOWN_TAG,
+                    text + (otherCount > 0 ? otherCount + " more are unknown; " : "")
+                            + "allow_unknown_tags reads unknown tags as empty");
+        });
+    }
+
+    private static CompletableFuture<String> describeUnknown(ReadContext context, Operand operand) {
+        String quoted = TagNames.describe(operand.name());
+        if (operand.isPrefix()) {
+            return CompletableFuture.completedFuture("no tag matches the pattern " + quoted + "*");
+        }
+        List<Route> routes = context.services().view().getRoutes(IdInterval.ALL);
+        long lastId = routes.size() > MAX_SUGGESTING_RANGE_COUNT
+                ? routes.get(MAX_SUGGESTING_RANGE_COUNT - 1).getInterval().lastId()
+                : Long.MAX_VALUE;
+        Job suggest = new Job(Job.Kind.SUGGEST_TAGS, List.of(operand.name()), 0, Job.NO_PIN);
+        return context.tryJob(suggest, new IdInterval(0, lastId), Query.Mode.BULK)
+                .thenApply(result -> {
+                    List<String> candidates = result.tiles().stream()
+                            .flatMap(tile -> tile.evaluation().tagNames().stream())
+                            .toList();
+                    List<String> matches = NearMatches.selectNearest(operand.name(), candidates).stream()
+                            .map(TagNames::describe)
+                            .toList();
+                    return "unknown tag " + quoted
+                            + (matches.isEmpty() ? "" : " (did you mean " + String.join(" or ", matches) + "?)");
+                });
+    }
+}

@@ -1,0 +1,146 @@
+package io.orthant.server.coordinator.read;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.server.coordinator.read.export.ExportEncoder;
+import io.orthant.server.coordinator.read.export.RoaringEncoder;
+import io.orthant.server.coordinator.read.export.TextEncoder;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.service.SelectService;
+import io.orthant.server.runtime.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects the blocks of a {@link PinnedAudience}, which arrive on the event loop, to an encoder, which runs on workers.
+ * It holds the block being encoded and the next one, and does nothing while its reader does not ask.
+ */
+final class Export implements ExportStream {
+    /** Two blocks, a retained summary, and the pieces on their way to the socket. */
+    static final long MEMORY_BYTES = 3L * SelectService.MAX_BLOCK_BYTES;
+
+    private final ReadContext context;
+    private final PinnedAudience audience;
+    private final PinnedAudience.Cursor idCursor;
+    private final ExportEncoder encoder;
+    private final List<String> unverifiedTags;
+    private final Runnable closeListener;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+    private PinnedAudience.Cursor summaryCursor;
+    private @Nullable CompletableFuture<Response.@Nullable IdBlock> prefetchedBlock;
+
+    /** {@code closeListener} runs on the event loop. */
+    Export(
+            ReadContext openingContext,
+            PinnedAudience audience,
+            ExportFormat format,
+            List<String> unverifiedTags,
+            Runnable closeListener) {
+        this.audience = audience;
+        this.unverifiedTags = unverifiedTags;
+        this.closeListener = closeListener;
+        context = new ReadContext(
+                openingContext.services(), openingContext.options(), openingContext.deadlineNanos(), isClosed::get);
+        idCursor = audience.openCursor(false);
+        summaryCursor = audience.openCursor(true);
+        encoder = format == ExportFormat.TEXT ? new TextEncoder() : new RoaringEncoder();
+    }
+
+    @Override
+    public List<String> getUnverifiedTags() {
+        return unverifiedTags;
+    }
+
+    @Override
+    public CompletableFuture<@Nullable ByteBuffer> readBlock() {
+        CompletableFuture<@Nullable ByteBuffer> result = new CompletableFuture<>();
+        context.getBulkExecutor().execute(() -> encodeNext(result));
+        return result;
+    }
+
+    @Override
+    public void close() {
+        if (isClosed.compareAndSet(false, true)) {
+            context.services().environment().loop().execute(() -> {
+                audience.close(context);
+                closeListener.run();
+            });
+        }
+    }
+
+    private void encodeNext(CompletableFuture<@Nullable ByteBuffer> result) {
+        if (isClosed.get()) {
+            result.cancel(false);
+            return;
+        }
+        EventLoop loop = context.services().environment().loop();
+        switch (encoder.encodeNext()) {
+            case ExportEncoder.Output output -> result.complete(output.bytes());
+            case ExportEncoder.Signal.NEEDS_IDS ->
+                loop.execute(() -> supplyBlock(
+                        readIds(),
+                        result,
+                        block -> encoder.addIds(block == null ? null : IdSet.fromBytes(block.ids()))));
+            case ExportEncoder.Signal.NEEDS_SUMMARY ->
+                loop.execute(() -> supplyBlock(
+                        readSummary(), result, block -> encoder.addSummary(block == null ? null : block.chunks())));
+            case ExportEncoder.Signal.END -> {
+                close();
+                result.complete(null);
+            }
+            case ExportEncoder.Signal.INCONSISTENT ->
+                failStream(
+                        result,
+                        PinnedAudience.createVersionLost(context.options().interval()));
+        }
+    }
+
+    private void supplyBlock(
+            CompletableFuture<Response.@Nullable IdBlock> source,
+            CompletableFuture<@Nullable ByteBuffer> result,
+            Consumer<Response.@Nullable IdBlock> consumer) {
+        source.thenAcceptAsync(
+                        block -> {
+                            consumer.accept(block);
+                            encodeNext(result);
+                        },
+                        context.getBulkExecutor())
+                .exceptionally(failure -> {
+                    failStream(result, OrthantException.from(failure));
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Response.@Nullable IdBlock> readIds() {
+        CompletableFuture<Response.@Nullable IdBlock> block =
+                prefetchedBlock != null ? prefetchedBlock : readFrom(idCursor);
+        return block.thenApply(received -> {
+            prefetchedBlock = readFrom(idCursor);
+            return received;
+        });
+    }
+
+    private CompletableFuture<Response.@Nullable IdBlock> readSummary() {
+        return readFrom(summaryCursor).thenApply(received -> {
+            if (received == null) {
+                summaryCursor = audience.openCursor(true);
+            }
+            return received;
+        });
+    }
+
+    private CompletableFuture<Response.@Nullable IdBlock> readFrom(PinnedAudience.Cursor cursor) {
+        return cursor.readBlock(
+                Integer.MAX_VALUE, context.withTimeout(context.options().getTimeoutNanos()));
+    }
+
+    private void failStream(CompletableFuture<@Nullable ByteBuffer> result, OrthantException failure) {
+        close();
+        result.completeExceptionally(failure);
+    }
+}

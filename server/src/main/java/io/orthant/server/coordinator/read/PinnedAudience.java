@@ -1,0 +1,183 @@
+package io.orthant.server.coordinator.read;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.service.PinTable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranges in which an audience has users, each read block by block from one pinned version (I3). If a version is lost,
+ * the range is pinned again, possibly as several ranges; a cursor in its middle goes on only if the version is the same.
+ * Only the event loop may call it.
+ */
+final class PinnedAudience {
+    /** {@code pinId} is {@link Job#NO_PIN} for a range that is pinned only when a cursor reaches it. */
+    private record Part(Tile tile, long pinId) {}
+
+    /** Reads the audience in ascending order, one block at a time. */
+    final class Cursor {
+        private final boolean isSummary;
+        private long nextId;
+        private boolean isAtEnd;
+
+        /** The version of which this cursor has returned a part, but not all. */
+        private @Nullable PinnedVersion unfinishedVersion;
+
+        private Cursor(boolean isSummary) {
+            this.isSummary = isSummary;
+        }
+
+        /** Returns the next block, or null at the end. The previous future must be complete. */
+        CompletableFuture<Response.@Nullable IdBlock> readBlock(int maxIdCount, ReadContext context) {
+            renewPins(context);
+            return readBlock(maxIdCount, context, 0);
+        }
+
+        private CompletableFuture<Response.@Nullable IdBlock> readBlock(
+                int maxIdCount, ReadContext context, int failureCount) {
+            Map.Entry<Long, Part> entry = isAtEnd ? null : partsByLastId.ceilingEntry(nextId);
+            if (unfinishedVersion != null
+                    && (entry == null
+                            || !unfinishedVersion.equals(entry.getValue().tile().toPinnedVersion()))) {
+                return CompletableFuture.failedFuture(createVersionLost(unfinishedVersion.interval()));
+            }
+            if (entry == null) {
+                return CompletableFuture.completedFuture(null);
+            }
+            Part part = entry.getValue();
+            if (part.pinId() == Job.NO_PIN) {
+                return pinAgain(part, context).thenCompose(_ -> readBlock(maxIdCount, context, failureCount));
+            }
+            PinnedVersion version = part.tile().toPinnedVersion();
+            long fromId = Math.max(nextId, version.interval().firstId());
+            CompletableFuture<Response> response = new CompletableFuture<>();
+            context.services()
+                    .rpc()
+                    .sendUnhedgedRequest(
+                            part.tile().nodeId(),
+                            new Request.SelectIds(part.pinId(), version, expression, fromId, maxIdCount, isSummary),
+                            context.deadlineNanos(),
+                            context.isAbandoned(),
+                            unfinishedVersion != null || isSummarized,
+                            response::complete);
+            return response.thenCompose(received -> {
+                if (received instanceof Response.IdBlock block) {
+                    advance(part, block, context);
+                    return CompletableFuture.completedFuture(block);
+                }
+                return context.awaitBackoff(failureCount)
+                        .thenCompose(_ -> pinAgain(part, context))
+                        .thenCompose(_ -> readBlock(maxIdCount, context, failureCount + 1));
+            });
+        }
+
+        private void advance(Part part, Response.IdBlock block, ReadContext context) {
+            long lastId = part.tile().getInterval().lastId();
+            Long resumeId = block.nextId();
+            unfinishedVersion = resumeId == null ? null : part.tile().toPinnedVersion();
+            isAtEnd = resumeId == null && lastId == Long.MAX_VALUE;
+            nextId = resumeId == null ? lastId + 1 : resumeId;
+            if (resumeId == null && !isSummarized) {
+                releaseFinishedPins(context);
+            }
+        }
+
+        private void releaseFinishedPins(ReadContext context) {
+            tilesByPinId.entrySet().removeIf(pin -> {
+                boolean isFinished =
+                        isAtEnd || pin.getValue().getLast().getInterval().lastId() < nextId;
+                if (isFinished) {
+                    context.releasePin(pin.getKey(), pin.getValue());
+                }
+                return isFinished;
+            });
+        }
+    }
+
+    private final String expression;
+    private final boolean isSummarized;
+    private final NavigableMap<Long, Part> partsByLastId = new TreeMap<>();
+    private final Map<Long, List<Tile>> tilesByPinId = new LinkedHashMap<>();
+    private long lastRenewalNanos;
+    private boolean isClosed;
+
+    /**
+     * @param tiles the result of counting {@code expression} with {@code pinId}
+     * @param isSummarized whether the output starts with a summary, which another version would probably contradict
+     */
+    PinnedAudience(String expression, long pinId, List<Tile> tiles, ReadContext context, boolean isSummarized) {
+        this.expression = expression;
+        this.isSummarized = isSummarized;
+        lastRenewalNanos = context.getNanoTime();
+        addParts(pinId, tiles);
+    }
+
+    Cursor openCursor(boolean isSummary) {
+        return new Cursor(isSummary);
+    }
+
+    void close(ReadContext context) {
+        isClosed = true;
+        tilesByPinId.forEach(context::releasePin);
+        tilesByPinId.clear();
+    }
+
+    static OrthantException createVersionLost(IdInterval interval) {
+        return new OrthantException(
+                ErrorCode.RANGE_UNAVAILABLE,
+                "the version of user IDs " + interval
+                        + " that was being read is no longer available; repeat the request",
+                ReadContext.toFailedRanges(List.of(interval)));
+    }
+
+    private CompletableFuture<JobResult> pinAgain(Part part, ReadContext context) {
+        IdInterval interval = part.tile().getInterval();
+        Job job = new Job(Job.Kind.COUNT, List.of(expression), 0, context.createPinId());
+        return context.runJob(job, interval, Query.Mode.BULK).thenApply(result -> {
+            // Another cursor may have replaced the part meanwhile.
+            if (!isClosed && partsByLastId.remove(interval.lastId(), part)) {
+                addParts(job.pinId(), result.tiles());
+            } else {
+                context.releasePin(job.pinId(), result.tiles());
+            }
+            if (isClosed) {
+                throw context.createTimeout();
+            }
+            return result;
+        });
+    }
+
+    private void addParts(long pinId, List<Tile> tiles) {
+        if (pinId != Job.NO_PIN && !tiles.isEmpty()) {
+            tilesByPinId.put(pinId, tiles);
+        }
+        for (Tile tile : tiles) {
+            if (tile.evaluation().values()[0] > 0) {
+                partsByLastId.put(tile.getInterval().lastId(), new Part(tile, pinId));
+            }
+        }
+    }
+
+    /** Only progress renews pins, so a stalled reader holds no version for long. */
+    private void renewPins(ReadContext context) {
+        if (context.getNanoTime() - lastRenewalNanos >= PinTable.EXPIRY_NANOS / 8) {
+            lastRenewalNanos = context.getNanoTime();
+            tilesByPinId.forEach((pinId, tiles) -> context.notifyEvaluators(tiles, new Message.RenewPin(pinId)));
+        }
+    }
+}

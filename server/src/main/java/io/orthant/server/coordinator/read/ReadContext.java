@@ -1,0 +1,134 @@
+package io.orthant.server.coordinator.read;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.fanout.Dispatcher;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
+import io.orthant.server.transport.Transport;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * The deadline and cancellation of one request, and the means to run its steps. Only the event loop may call it.
+ *
+ * @param isAbandoned returns true once nobody waits for the request
+ */
+record ReadContext(Services services, ReadOptions options, long deadlineNanos, BooleanSupplier isAbandoned) {
+    /** What all requests of a node share. */
+    record Services(
+            Environment environment, Transport transport, ClusterView view, RpcClient rpc, Dispatcher dispatcher) {}
+
+    /** Names at most this many ranges in the text of an error; {@code failed_ranges} has all. */
+    private static final int MAX_DESCRIBED_RANGE_COUNT = 4;
+
+    long getNanoTime() {
+        return services.environment().loop().getNanoTime();
+    }
+
+    boolean hasEnded() {
+        return isAbandoned.getAsBoolean() || getNanoTime() - deadlineNanos >= 0;
+    }
+
+    ReadContext withTimeout(long timeoutNanos) {
+        return new ReadContext(services, options, getNanoTime() + timeoutNanos, isAbandoned);
+    }
+
+    /** Returns the result of {@code job}, which may be incomplete. */
+    CompletableFuture<JobResult> tryJob(Job job, IdInterval interval, Query.Mode mode) {
+        CompletableFuture<JobResult> result = new CompletableFuture<>();
+        services.dispatcher()
+                .submitQuery(new Query(job, Scope.of(interval), mode, deadlineNanos, isAbandoned, result::complete));
+        return result;
+    }
+
+    /** Returns the complete result of {@code job}, or fails. */
+    CompletableFuture<JobResult> runJob(Job job, IdInterval interval, Query.Mode mode) {
+        return tryJob(job, interval, mode).thenApply(result -> {
+            if (result.status() == JobResult.Status.COMPLETE) {
+                return result;
+            }
+            releasePin(job.pinId(), result.tiles());
+            throw result.status() == JobResult.Status.TIMEOUT
+                    ? createTimeout()
+                    : createUnavailable(result.unavailableIntervals());
+        });
+    }
+
+    long createPinId() {
+        return services.environment().random().nextLong() | 1;
+    }
+
+    void releasePin(long pinId, Collection<Tile> tiles) {
+        if (pinId != Job.NO_PIN) {
+            notifyEvaluators(tiles, new Message.ReleasePin(pinId));
+        }
+    }
+
+    void notifyEvaluators(Collection<Tile> tiles, Record message) {
+        tiles.stream()
+                .map(Tile::nodeId)
+                .distinct()
+                .forEach(nodeId -> services.transport().send(nodeId, Transport.Lane.INTERACTIVE, message));
+    }
+
+    /** Returns a future that completes on the loop after a pause that keeps a retry from spinning. */
+    CompletableFuture<Boolean> awaitBackoff(int failureCount) {
+        CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+        services.environment()
+                .loop()
+                .schedule(
+                        TimeUnit.MILLISECONDS.toNanos(Math.min(200, 10L * failureCount * failureCount)),
+                        () -> elapsed.complete(true));
+        return elapsed.thenApply(value -> {
+            if (hasEnded()) {
+                throw createTimeout();
+            }
+            return value;
+        });
+    }
+
+    /** Returns an executor for CPU work that must stay off the loop. */
+    Executor getBulkExecutor() {
+        return task -> services.environment().workers().execute(Workers.Priority.BULK, task);
+    }
+
+    OrthantException createTimeout() {
+        return new OrthantException(
+                ErrorCode.TIMEOUT, "the query did not finish within timeout_ms=" + options.timeoutMillis());
+    }
+
+    static OrthantException createUnavailable(List<IdInterval> intervals) {
+        String described = intervals.stream()
+                .limit(MAX_DESCRIBED_RANGE_COUNT)
+                .map(IdInterval::toString)
+                .collect(Collectors.joining(", "));
+        int otherCount = intervals.size() - MAX_DESCRIBED_RANGE_COUNT;
+        return new OrthantException(
+                ErrorCode.RANGE_UNAVAILABLE,
+                "no majority of replicas is reachable for user IDs " + described
+                        + (otherCount > 0 ? " and " + otherCount + " more ranges" : ""),
+                toFailedRanges(intervals));
+    }
+
+    static List<FailedRange> toFailedRanges(List<IdInterval> intervals) {
+        return intervals.stream()
+                .map(interval -> new FailedRange(interval.firstId(), interval.getToId(), null))
+                .toList();
+    }
+}

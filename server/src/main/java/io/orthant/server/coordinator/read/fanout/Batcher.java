@@ -1,0 +1,105 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.coordinator.read.quorum.Batch;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+
+/**
+ * Groups the queries of each scope into batches. An idle node starts a query at once; queries wait only while the node
+ * is busy with earlier batches, so batches grow with the load. Only the event loop may call it.
+ */
+final class Batcher {
+    /** One batch on the wire, one being evaluated and one being answered keep the replicas busy. */
+    private static final int MAX_BATCHES_IN_FLIGHT = 3;
+
+    /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
+    private static final int MAX_BATCH_SIZE = 128;
+
+    /** A message pair costs its sender about 100 microseconds; this gap leaves half of the loop to replication. */
+    private static final long GAP_NANOS_PER_MESSAGE = TimeUnit.MICROSECONDS.toNanos(200);
+
+    /** In small clusters the limit on batches in flight suffices, and a timer would only add latency. */
+    private static final int MIN_PACED_MESSAGE_COUNT = 16;
+
+    private final class ScopeQueue {
+        final Scope scope;
+        final ArrayDeque<Query> queries = new ArrayDeque<>();
+        int inFlightCount;
+        boolean isFlushScheduled;
+
+        ScopeQueue(Scope scope) {
+            this.scope = scope;
+        }
+
+        /** Flushing in a later task lets the queries of one loop iteration share a batch. */
+        void scheduleFlush() {
+            if (isFlushScheduled || inFlightCount >= MAX_BATCHES_IN_FLIGHT) {
+                return;
+            }
+            if (!queries.isEmpty()) {
+                isFlushScheduled = true;
+                loop.execute(this::flush);
+            } else if (inFlightCount == 0) {
+                queuesByScope.remove(scope, this);
+            }
+        }
+
+        void flush() {
+            List<Query> taken = new ArrayList<>();
+            while (taken.size() < MAX_BATCH_SIZE && !queries.isEmpty()) {
+                Query query = queries.remove();
+                if (query.isAbandoned().getAsBoolean()) {
+                    query.callback().accept(JobResult.ofNoRange(query.job(), JobResult.Status.TIMEOUT));
+                } else {
+                    taken.add(query);
+                }
+            }
+            int messageCount = 0;
+            if (!taken.isEmpty()) {
+                inFlightCount++;
+                messageCount = batchStarter.applyAsInt(new Batch(taken, this::releaseSlot));
+            }
+            if (messageCount >= MIN_PACED_MESSAGE_COUNT) {
+                loop.schedule(messageCount * GAP_NANOS_PER_MESSAGE, this::endFlush);
+            } else {
+                endFlush();
+            }
+        }
+
+        void endFlush() {
+            isFlushScheduled = false;
+            scheduleFlush();
+        }
+
+        void releaseSlot() {
+            inFlightCount--;
+            scheduleFlush();
+        }
+    }
+
+    private final EventLoop loop;
+    private final ToIntFunction<Batch> batchStarter;
+    private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
+
+    /** {@code batchStarter} returns the number of messages that it has sent. */
+    Batcher(EventLoop loop, ToIntFunction<Batch> batchStarter) {
+        this.loop = loop;
+        this.batchStarter = batchStarter;
+    }
+
+    /** The caller bounds the number of unfinished queries. */
+    void submitQuery(Query query) {
+        ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
+        queue.queries.add(query);
+        queue.scheduleFlush();
+    }
+}

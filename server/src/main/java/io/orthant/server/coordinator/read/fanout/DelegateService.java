@@ -1,0 +1,85 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Coordinates the queries of other nodes, which batch here although they entered the cluster at different nodes. */
+final class DelegateService {
+    /** At about 100 microseconds each, requests then take 15% of a delegate's loop. */
+    private static final int TARGET_REQUESTS_PER_SECOND = Integer.getInteger("orthant.fanout.rate", 1_500);
+
+    private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Two seconds of queries at the saturation rate of the largest profile (I8). */
+    private static final int MAX_QUERY_COUNT = 16_384;
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final Batcher batcher;
+    private int queryCount;
+    private long windowStartNanos;
+    private long windowWidthSum;
+    private int suggestedWidth = 1;
+
+    DelegateService(EventLoop loop, ClusterView view, Batcher batcher) {
+        this.loop = loop;
+        this.view = view;
+        this.batcher = batcher;
+        windowStartNanos = loop.getNanoTime();
+    }
+
+    void handleRequest(Request.Delegate request, RpcServer.ActiveCall call) {
+        List<Job> jobs = request.jobs();
+        if (!view.isReady() || jobs.isEmpty() || queryCount + jobs.size() > MAX_QUERY_COUNT) {
+            call.respond(new Response.Refusal());
+            return;
+        }
+        updateWidth(request.width());
+        queryCount += jobs.size();
+        JobResult[] results = new JobResult[jobs.size()];
+        int[] pendingCount = {jobs.size()};
+        for (int index = 0; index < jobs.size(); index++) {
+            int jobIndex = index;
+            batcher.submitQuery(new Query(
+                    jobs.get(index),
+                    request.scope(),
+                    Query.Mode.SHARED,
+                    call.getDeadlineNanos(),
+                    call::isAbandoned,
+                    result -> {
+                        queryCount--;
+                        results[jobIndex] = result;
+                        if (--pendingCount[0] == 0) {
+                            call.respond(new Response.DelegateResult(List.of(results), suggestedWidth));
+                        }
+                    }));
+        }
+    }
+
+    /** A request that was spread over {@code senderWidth} delegates stands for that many in the whole cluster. */
+    private void updateWidth(int senderWidth) {
+        windowWidthSum += senderWidth;
+        long elapsedNanos = loop.getNanoTime() - windowStartNanos;
+        if (elapsedNanos < RATE_WINDOW_NANOS) {
+            return;
+        }
+        double neededWidth = windowWidthSum * 1e9 / elapsedNanos / TARGET_REQUESTS_PER_SECOND;
+        if (elapsedNanos > 4 * RATE_WINDOW_NANOS) {
+            // This node has just become a delegate, and has no measurement yet.
+            suggestedWidth = senderWidth;
+        } else if (neededWidth > suggestedWidth || neededWidth < 0.7 * (suggestedWidth - 1)) {
+            suggestedWidth =
+                    Math.clamp((long) Math.ceil(neededWidth), 1, view.getNodes().size());
+        }
+        windowStartNanos += elapsedNanos;
+        windowWidthSum = 0;
+    }
+}

@@ -1,0 +1,126 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.quorum.Batch;
+import io.orthant.server.coordinator.read.quorum.HedgePolicy;
+import io.orthant.server.placement.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a batch to one delegate per slice and adds up their results. A delegate runs a whole round of the read protocol
+ * for its slice, after it has received the batch, and any node can do that. So a late delegate is hedged like a replica.
+ */
+final class DelegatedRound {
+    /** After this many delegates have failed or are late, the node reads the slice itself (I7). */
+    private static final int MAX_DELEGATE_ATTEMPTS = 3;
+
+    private static final class SliceRead {
+        final Slicer.Slice slice;
+        final List<String> triedNodeIds = new ArrayList<>(1);
+        HedgePolicy.@Nullable Attempt latestAttempt;
+        boolean isDone;
+
+        SliceRead(Slicer.Slice slice) {
+            this.slice = slice;
+        }
+    }
+
+    private final Dispatcher dispatcher;
+    private final Batch batch;
+    private final Slicer.Layout layout;
+    private final HedgePolicy.Attempts attempts;
+    private final List<SliceRead> reads = new ArrayList<>();
+    private final List<JobResult> results = new ArrayList<>();
+    private int pendingCount;
+
+    DelegatedRound(Dispatcher dispatcher, Batch batch, Slicer.Layout layout) {
+        this.dispatcher = dispatcher;
+        this.batch = batch;
+        this.layout = layout;
+        attempts = dispatcher.hedgePolicy.createAttempts(batch);
+        layout.slices().forEach(slice -> reads.add(new SliceRead(slice)));
+        batch.getJobs().forEach(job -> results.add(JobResult.ofNoRange(job, JobResult.Status.COMPLETE)));
+        pendingCount = reads.size();
+    }
+
+    /** Returns the number of requests sent. */
+    int start() {
+        reads.forEach(this::sendSlice);
+        dispatcher.ticker.addPoller(this::poll);
+        return reads.size();
+    }
+
+    private boolean poll() {
+        if (pendingCount == 0) {
+            return false;
+        }
+        if (batch.isAbandoned(dispatcher.loop.getNanoTime())) {
+            pendingCount = 0;
+            attempts.cancelAll(false);
+            batch.complete(batch.getJobs().stream()
+                    .map(job -> JobResult.ofNoRange(job, JobResult.Status.TIMEOUT))
+                    .toList());
+            return false;
+        }
+        attempts.markHedges();
+        for (SliceRead read : reads) {
+            if (!read.isDone && read.latestAttempt != null && needsAnotherDelegate(read, read.latestAttempt)) {
+                batch.releaseSlot();
+                sendSlice(read);
+            }
+        }
+        return true;
+    }
+
+    private boolean needsAnotherDelegate(SliceRead read, HedgePolicy.Attempt attempt) {
+        return !attempt.isOpen() || (!attempt.isAwaited() && read.triedNodeIds.size() <= MAX_DELEGATE_ATTEMPTS);
+    }
+
+    private void sendSlice(SliceRead read) {
+        String nodeId = read.triedNodeIds.size() < MAX_DELEGATE_ATTEMPTS ? chooseDelegate(read) : dispatcher.nodeId;
+        read.triedNodeIds.add(nodeId);
+        Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), dispatcher.width);
+        read.latestAttempt = attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
+    }
+
+    /** Delegates are spread evenly over the sorted nodes, and the successors of each are its substitutes. */
+    private String chooseDelegate(SliceRead read) {
+        List<String> nodeIds = layout.nodeIds();
+        int stride = Math.max(1, nodeIds.size() / layout.sliceCount());
+        int column = Math.floorMod(
+                new SplittableRandom(dispatcher.nodeId.hashCode()).nextInt(), Math.min(dispatcher.width, stride));
+        for (int offset = 0; offset < nodeIds.size(); offset++) {
+            String nodeId = nodeIds.get((read.slice.index() * stride + column + offset) % nodeIds.size());
+            NodeInfo node = dispatcher.view.findNode(nodeId);
+            if (node != null
+                    && node.state().isRunning()
+                    && !read.triedNodeIds.contains(nodeId)
+                    && !dispatcher.detector.isSuspected(nodeId)) {
+                return nodeId;
+            }
+        }
+        return dispatcher.nodeId;
+    }
+
+    private void handleResponse(SliceRead read, Response response) {
+        if (read.isDone || !(response instanceof Response.DelegateResult result)) {
+            return;
+        }
+        read.isDone = true;
+        if (read == reads.getFirst()) {
+            dispatcher.width = result.width();
+        }
+        for (int index = 0; index < results.size(); index++) {
+            results.set(index, results.get(index).merge(result.results().get(index)));
+        }
+        if (--pendingCount == 0) {
+            attempts.cancelAll(true);
+            batch.complete(results);
+        }
+    }
+}

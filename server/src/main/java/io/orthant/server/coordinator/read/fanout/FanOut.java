@@ -1,0 +1,20 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import java.util.Locale;
+
+/** How the counts that enter at a node reach the replicas. */
+public enum FanOut {
+    /** The node sends a frame to each replica node itself. */
+    DIRECT,
+    /** The node forwards its counts to one of a few coordinators, whose number follows the load. */
+    FORWARD,
+    /** The node splits the ranges into slices, and sends its counts to an aggregator for each slice. */
+    TREE,
+    /** {@link #DIRECT} in small clusters, and otherwise {@link #TREE}. */
+    AUTOMATIC;
+
+    /** Reads the system property {@code orthant.fanout}, which exists to compare the designs; see journal/fan-out.md. */
+    public static FanOut readProperty() {
+        return valueOf(System.getProperty("orthant.fanout", "automatic").toUpperCase(Locale.ROOT));
+    }
+}

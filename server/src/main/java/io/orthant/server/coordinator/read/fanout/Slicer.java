@@ -1,0 +1,93 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Member;
+import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.Route;
+import io.orthant.server.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits an interval into slices, each for one aggregator. Ranges with the same replicas fall into the same slice, so an
+ * aggregator talks to few nodes. Nodes with the same routes compute the same slices, and their queries share batches;
+ * nodes that disagree only batch less, because the slices of each tile the interval.
+ */
+final class Slicer {
+    /** Up to this many nodes, a direct round costs its coordinator under 3 ms, about as much as another hop. */
+    private static final int MAX_DIRECT_NODE_COUNT = 24;
+
+    /** The list of nodes and the routes change rarely, and a stale result is still correct. */
+    private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final int FIXED_SLICE_COUNT = Integer.getInteger("orthant.fanout.slices", 0);
+
+    record Slice(int index, Scope scope) {}
+
+    /** {@code slices} is empty if the interval should be read directly. */
+    record Layout(IdInterval interval, List<Slice> slices, int sliceCount, List<String> nodeIds, long expiryNanos) {}
+
+    private final EventLoop loop;
+    private final ClusterView view;
+    private final FanOut fanOut;
+    private @Nullable Layout cachedLayout;
+
+    Slicer(EventLoop loop, ClusterView view, FanOut fanOut) {
+        this.loop = loop;
+        this.view = view;
+        this.fanOut = fanOut;
+    }
+
+    boolean isAlwaysDirect() {
+        return fanOut == FanOut.DIRECT
+                || (fanOut == FanOut.AUTOMATIC && view.getNodes().size() <= MAX_DIRECT_NODE_COUNT);
+    }
+
+    Layout getLayout(IdInterval interval) {
+        Layout layout = cachedLayout;
+        if (layout == null || !layout.interval().equals(interval) || loop.getNanoTime() - layout.expiryNanos() >= 0) {
+            layout = computeLayout(interval);
+            cachedLayout = layout;
+        }
+        return layout;
+    }
+
+    private Layout computeLayout(IdInterval interval) {
+        List<Route> routes = view.getRoutes(interval);
+        // Nodes that are down stay in the list, so that a failure moves only their own slices.
+        List<String> nodeIds = view.getNodes().stream().map(NodeInfo::nodeId).toList();
+        int replicaNodeCount = Math.min(nodeIds.size(), 2 * routes.size());
+        int sliceCount = fanOut == FanOut.FORWARD
+                ? 1
+                : FIXED_SLICE_COUNT > 0 ? FIXED_SLICE_COUNT : (int) Math.ceil(Math.sqrt(replicaNodeCount));
+        List<Slice> slices = new ArrayList<>();
+        if (replicaNodeCount > (fanOut == FanOut.AUTOMATIC ? MAX_DIRECT_NODE_COUNT : 0)) {
+            Map<Integer, List<IdInterval>> piecesByIndex = new TreeMap<>();
+            for (Route route : routes) {
+                piecesByIndex
+                        .computeIfAbsent(Math.floorMod(hashReplicaSet(route), sliceCount), _ -> new ArrayList<>())
+                        .add(route.getInterval().intersect(interval));
+            }
+            piecesByIndex.forEach((index, pieces) -> slices.add(new Slice(index, Scope.ofPieces(pieces))));
+        }
+        return new Layout(interval, slices, sliceCount, nodeIds, loop.getNanoTime() + CACHE_NANOS);
+    }
+
+    /** A min-hash: replica sets that share nodes are likely to agree. */
+    private static int hashReplicaSet(Route route) {
+        long minimum = Long.MAX_VALUE;
+        for (Member member : route.descriptor().configuration().members()) {
+            if (member.isVoter()) {
+                minimum = Math.min(minimum, new SplittableRandom(member.nodeId().hashCode()).nextLong());
+            }
+        }
+        return (int) minimum;
+    }
+}

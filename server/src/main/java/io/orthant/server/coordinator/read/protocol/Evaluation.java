@@ -1,0 +1,22 @@
+package io.orthant.server.coordinator.read.protocol;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.RangeDescriptor;
+import java.util.List;
+
+/**
+ * The result of all jobs of a frame on one version of one range. Everything in it is taken from that version (I2, I3).
+ *
+ * @param interval the part of the range that was evaluated
+ * @param leaderTerm the term that the evaluator leads, if it has applied an entry of that term; otherwise 0
+ * @param values the values of the jobs, concatenated
+ * @param missingOperands the words of a bit set over the jobs' concatenated operands: those that the version lacks
+ */
+public record Evaluation(
+        RangeDescriptor descriptor,
+        IdInterval interval,
+        long appliedIndex,
+        long leaderTerm,
+        long[] values,
+        long[] missingOperands,
+        List<String> tagNames) {}

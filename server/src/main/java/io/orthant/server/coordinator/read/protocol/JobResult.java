@@ -1,0 +1,51 @@
+package io.orthant.server.coordinator.read.protocol;
+
+import io.orthant.bitmap.IdInterval;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The result of one job over a scope.
+ *
+ * @param values sums over the ranges; partial unless {@code status} is {@code COMPLETE}
+ * @param missingOperands the words of a bit set: the operands that no range with an accepted evaluation knows
+ * @param unavailableIntervals the ranges without a majority, clipped to the scope
+ * @param tiles the accepted evaluations in ascending order, if the query asked for them
+ */
+public record JobResult(
+        Status status, long[] values, long[] missingOperands, List<IdInterval> unavailableIntervals, List<Tile> tiles) {
+
+    /** In ascending order of precedence when the results of several scopes are merged. */
+    public enum Status {
+        COMPLETE,
+        TIMEOUT,
+        UNAVAILABLE
+    }
+
+    /** Returns the result of {@code job} over no range, which is the identity of {@link #merge}. */
+    public static JobResult ofNoRange(Job job, Status status) {
+        BitSet operands = new BitSet();
+        operands.set(0, job.operandCount());
+        return new JobResult(status, new long[job.getValueCount()], operands.toLongArray(), List.of(), List.of());
+    }
+
+    /** Returns the result over the union of two disjoint scopes, without tiles. */
+    public JobResult merge(JobResult other) {
+        long[] sums = values.clone();
+        for (int index = 0; index < sums.length; index++) {
+            sums[index] += other.values[index];
+        }
+        BitSet missing = BitSet.valueOf(missingOperands);
+        missing.and(BitSet.valueOf(other.missingOperands));
+        List<IdInterval> unavailable = unavailableIntervals;
+        if (!other.unavailableIntervals.isEmpty()) {
+            unavailable = Stream.concat(unavailable.stream(), other.unavailableIntervals.stream())
+                    .sorted(Comparator.comparingLong(IdInterval::firstId))
+                    .toList();
+        }
+        Status mergedStatus = status.compareTo(other.status) >= 0 ? status : other.status;
+        return new JobResult(mergedStatus, sums, missing.toLongArray(), unavailable, List.of());
+    }
+}

@@ -1,0 +1,21 @@
+package io.orthant.server.coordinator.read.protocol;
+
+/** What the read protocol passes to the transport. */
+public sealed interface Message {
+    /** The receiver ignores a repeated {@code callId} while it works on the first. */
+    record Call(long callId, long timeoutNanos, Request request) implements Message {}
+
+    record Reply(long callId, Response response) implements Message {}
+
+    record Cancel(long callId) implements Message {}
+
+    /** A probe of the failure detector; {@code sentNanos} is on the sender's clock. */
+    record Ping(long sentNanos) implements Message {}
+
+    record Pong(long sentNanos) implements Message {}
+
+    /** Restarts the expiry period of the versions that are pinned under {@code pinId}. */
+    record RenewPin(long pinId) implements Message {}
+
+    record ReleasePin(long pinId) implements Message {}
+}

@@ -1,0 +1,57 @@
+package io.orthant.server.coordinator.read.protocol;
+
+import io.orthant.bitmap.IdInterval;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request to another node. Each is idempotent, so it may be repeated. */
+public sealed interface Request {
+    /**
+     * Asks a node to attest for its replicas that overlap {@code targets}, and to evaluate {@code jobs} on some of them.
+     *
+     * @param bounds a range is evaluated inside these bounds, whatever the bounds of its target
+     * @param targets in ascending order
+     */
+    record Frame(List<Job> jobs, IdInterval bounds, boolean isBulk, List<Target> targets) implements Request {}
+
+    /**
+     * A range as the coordinator knows it; the node sends a route if it knows otherwise.
+     *
+     * @param isRetry whether rule L may have failed, so that even a leader must apply all that it attests
+     */
+    record Target(
+            IdInterval interval, long generation, boolean isEvaluator, boolean isPresumedLeader, boolean isRetry) {}
+
+    /**
+     * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
+     *
+     * @param width the number of delegates over which the sender assumes that requests for this scope are spread
+     */
+    record Delegate(List<Job> jobs, Scope scope, int width) implements Request {}
+
+    /** Asks for the first IDs of {@code expression} at or above {@code fromId} in a pinned version. */
+    record SelectIds(
+            long pinId, PinnedVersion version, String expression, long fromId, int maxIdCount, boolean isSummary)
+            implements Request {}
+
+    /**
+     * Asks for the sum of tag counts over pinned versions. The receiver evaluates the first share, and is the root of a
+     * reduction tree over the others.
+     */
+    record CountTags(long pinId, TagQuery query, List<Share> shares) implements Request {}
+
+    /** The pinned versions on one node. */
+    record Share(String nodeId, List<PinnedVersion> versions) {}
+
+    /**
+     * Selects tags, and the audience in which their users are counted.
+     *
+     * @param tags null selects the first {@code limit} tags with {@code prefix} that are not below {@code fromTag}
+     */
+    record TagQuery(
+            String expression,
+            String prefix,
+            @Nullable String fromTag,
+            int limit,
+            @Nullable List<String> tags) {}
+}

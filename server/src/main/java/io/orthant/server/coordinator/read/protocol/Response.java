@@ -1,0 +1,36 @@
+package io.orthant.server.coordinator.read.protocol;
+
+import io.orthant.server.placement.Route;
+import io.orthant.server.replica.Attestation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Request}. */
+public sealed interface Response {
+    /**
+     * Answers a frame.
+     *
+     * @param attestations taken when the frame arrived, by ascending range ID
+     * @param routes the replicas whose generation or leadership is not what their target presumed
+     */
+    record FrameResult(List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes)
+            implements Response {}
+
+    /** {@code width} is the number of delegates that the current request rate calls for. */
+    record DelegateResult(List<JobResult> results, int width) implements Response {}
+
+    /**
+     * Part of an audience.
+     *
+     * @param ids an encoded {@code IdSet}; empty in a summary
+     * @param chunks in a summary, each non-empty chunk as its first ID plus its cardinality minus one
+     * @param nextId where to resume, or null at the end of the version's interval
+     */
+    record IdBlock(byte[] ids, long[] chunks, @Nullable Long nextId) implements Response {}
+
+    /** Counts of tags in code point order; {@code names} holds each name as its length minus one in a byte, and its UTF-8. */
+    record TagTotals(long audienceCount, byte[] names, long[] counts) implements Response {}
+
+    /** The request was not served: a limit is reached, a pinned version is gone, or the node is unreachable. */
+    record Refusal() implements Response {}
+}

@@ -1,0 +1,70 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Queries with one scope and mode that travel together. All of them began before the batch was formed. */
+public final class Batch {
+    private final List<Query> queries;
+    private final List<Job> jobs;
+    private final long deadlineNanos;
+    private @Nullable Runnable slotReleaser;
+
+    public Batch(List<Query> queries, Runnable slotReleaser) {
+        this.queries = queries;
+        this.slotReleaser = slotReleaser;
+        jobs = new ArrayList<>(queries.size());
+        long latest = queries.getFirst().deadlineNanos();
+        for (Query query : queries) {
+            jobs.add(query.job());
+            latest = query.deadlineNanos() - latest > 0 ? query.deadlineNanos() : latest;
+        }
+        deadlineNanos = latest;
+    }
+
+    public List<Job> getJobs() {
+        return jobs;
+    }
+
+    public Scope getScope() {
+        return queries.getFirst().scope();
+    }
+
+    public Query.Mode getMode() {
+        return queries.getFirst().mode();
+    }
+
+    public long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    public boolean isAbandoned(long now) {
+        for (Query query : queries) {
+            if (now - query.deadlineNanos() < 0 && !query.isAbandoned().getAsBoolean()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Lets the next batch start, because this one has ended or waits for a failure rather than for capacity. */
+    public void releaseSlot() {
+        Runnable releaser = slotReleaser;
+        slotReleaser = null;
+        if (releaser != null) {
+            releaser.run();
+        }
+    }
+
+    /** Passes each query its result; {@code results} is in the order of the jobs. */
+    public void complete(List<JobResult> results) {
+        releaseSlot();
+        for (int index = 0; index < queries.size(); index++) {
+            queries.get(index).callback().accept(results.get(index));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.rpc.FailureDetector;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.coordinator.read.rpc.Ticker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the work of a late node is repeated elsewhere. A node is late relative to the others in the same round,
+ * so a burst or an expensive query, which delays all of them, causes no hedge. See journal/hedging.md.
+ */
+public final class HedgePolicy {
+    /** Hedges add at most this share to the load of nodes that still respond, so they cannot feed an overload. */
+    private static final double TOKENS_PER_REQUEST = 0.05;
+
+    /** Covers the requests that are in flight to a node when it fails, several times over. */
+    private static final double MAX_TOKENS = 16;
+
+    private static final long PROBE_SLACK_NANOS = MILLISECONDS.toNanos(2);
+
+    /** A node that answers probes is hedged only this far behind three times the median: loads differ by 2x normally. */
+    private static final long STRAGGLER_SLACK_NANOS = MILLISECONDS.toNanos(20);
+
+    /** A request of a round. */
+    public static final class Attempt {
+        private final String nodeId;
+        private final long sentNanos;
+        private final boolean isExpensive;
+        private RpcClient.@Nullable PendingCall call;
+        private boolean isHedged;
+
+        private Attempt(String nodeId, long sentNanos, boolean isExpensive) {
+            this.nodeId = nodeId;
+            this.sentNanos = sentNanos;
+            this.isExpensive = isExpensive;
+        }
+
+        public String getNodeId() {
+            return nodeId;
+        }
+
+        /** Returns whether a response may still arrive. */
+        public boolean isOpen() {
+            return call != null;
+        }
+
+        /** Returns whether the round still relies on the response. */
+        public boolean isAwaited() {
+            return call != null && !isHedged;
+        }
+    }
+
+    /** The requests of one round. */
+    public final class Attempts {
+        private final Batch batch;
+        private final List<Attempt> attempts = new ArrayList<>();
+        private int expensiveCount;
+        private int responseCount;
+        private long medianNanos = -1;
+
+        private Attempts(Batch batch) {
+            this.batch = batch;
+        }
+
+        /** {@code isExpensive} says whether repeating {@code request} elsewhere repeats an evaluation. */
+        public Attempt sendRequest(String nodeId, Request request, boolean isExpensive, Consumer<Response> callback) {
+            Attempt attempt = new Attempt(nodeId, ticker.getObservedNanos(), isExpensive);
+            attempts.add(attempt);
+            if (isExpensive) {
+                expensiveCount++;
+                tokens = Math.min(MAX_TOKENS, tokens + TOKENS_PER_REQUEST);
+            }
+            attempt.call = rpc.sendRequest(nodeId, request, batch.getDeadlineNanos(), response -> {
+                attempt.call = null;
+                if (isExpensive
+                        && !(response instanceof Response.Refusal)
+                        && ++responseCount * 2 >= expensiveCount
+                        && medianNanos < 0) {
+                    medianNanos = ticker.getObservedNanos() - attempt.sentNanos;
+                }
+                callback.accept(response);
+            });
+            return attempt;
+        }
+
+        public int getCount() {
+            return attempts.size();
+        }
+
+        /** Probes late nodes, stops relying on those that should be hedged, and returns whether there were any. */
+        public boolean markHedges() {
+            boolean hasNewHedge = false;
+            for (Attempt attempt : attempts) {
+                if (attempt.isAwaited() && shouldHedge(attempt)) {
+                    attempt.isHedged = true;
+                    hasNewHedge = true;
+                    hedgeCounter.increment();
+                }
+            }
+            return hasNewHedge;
+        }
+
+        /** Cancels the open requests. If the round has succeeded without a hedged one, its node is slow. */
+        public void cancelAll(boolean hasSucceeded) {
+            for (Attempt attempt : attempts) {
+                if (attempt.call != null) {
+                    attempt.call.cancel();
+                    attempt.call = null;
+                    if (hasSucceeded && attempt.isHedged && isStraggler(attempt)) {
+                        detector.recordLostHedge(attempt.nodeId);
+                    }
+                }
+            }
+        }
+
+        private boolean shouldHedge(Attempt attempt) {
+            if (medianNanos >= 0 && getAge(attempt) > medianNanos + medianNanos / 2 + PROBE_SLACK_NANOS) {
+                detector.probeLateNode(attempt.nodeId);
+            }
+            return (detector.isSuspected(attempt.nodeId) || isStraggler(attempt))
+                    && (!attempt.isExpensive || detector.isUnresponsive(attempt.nodeId) || takeToken());
+        }
+
+        /** Bulk work waits behind interactive work, so its delay says little about a node. */
+        private boolean isStraggler(Attempt attempt) {
+            return batch.getMode() != Query.Mode.BULK
+                    && medianNanos >= 0
+                    && getAge(attempt) > 3 * medianNanos + STRAGGLER_SLACK_NANOS;
+        }
+
+        private long getAge(Attempt attempt) {
+            return ticker.getObservedNanos() - attempt.sentNanos;
+        }
+    }
+
+    private final RpcClient rpc;
+    private final Ticker ticker;
+    private final FailureDetector detector;
+    private final Counter hedgeCounter;
+    private double tokens = MAX_TOKENS;
+
+    public HedgePolicy(RpcClient rpc, MeterRegistry metrics) {
+        this.rpc = rpc;
+        ticker = rpc.getTicker();
+        detector = rpc.getDetector();
+        hedgeCounter = metrics.counter("orthant.read.hedges");
+    }
+
+    public Attempts createAttempts(Batch batch) {
+        return new Attempts(batch);
+    }
+
+    private boolean takeToken() {
+        if (tokens < 1) {
+            return false;
+        }
+        tokens--;
+        return true;
+    }
+}

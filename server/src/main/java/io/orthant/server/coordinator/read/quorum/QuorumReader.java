@@ -1,0 +1,41 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import io.micrometer.core.instrument.Counter;
+import io.orthant.server.coordinator.read.rpc.FailureDetector;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.coordinator.read.rpc.Ticker;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Runs batches directly against the replicas. Only the event loop may call it. */
+public final class QuorumReader {
+    final EventLoop loop;
+    final ClusterView view;
+    final Ticker ticker;
+    final FailureDetector detector;
+    final HedgePolicy hedgePolicy;
+    final Counter retryCounter;
+
+    /**
+     * By range ID, the node whose evaluation was last accepted after a retry. While a leader is paused, only the follower
+     * with the highest commit index satisfies rule F, and finding it again would cost every query a round trip.
+     */
+    final Map<Long, String> fallbackEvaluators = new HashMap<>();
+
+    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, HedgePolicy hedgePolicy) {
+        this.view = view;
+        this.hedgePolicy = hedgePolicy;
+        loop = environment.loop();
+        ticker = rpc.getTicker();
+        detector = rpc.getDetector();
+        retryCounter = environment.metrics().counter("orthant.read.range.retries");
+    }
+
+    /** Starts a round for {@code batch}, and returns the number of messages that this took. */
+    public int startBatch(Batch batch) {
+        return new Round(this, batch).start();
+    }
+}

@@ -1,0 +1,219 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orthant.raft.Configuration;
+import io.orthant.raft.Member;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
+import io.orthant.server.placement.Route;
+import io.orthant.server.replica.Attestation;
+import io.orthant.server.replica.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of one round on one range, and the choice of whom to ask next. */
+final class RangeRead {
+    /** Enough for a refused connection to be retried and for a stale route to be refreshed. */
+    private static final long DOWN_GRACE_NANOS = MILLISECONDS.toNanos(400);
+
+    /** Nodes that respond without attesting are starting, recovering, or not the range's replicas any more. */
+    private static final long UNATTESTED_GRACE_NANOS = MILLISECONDS.toNanos(2_500);
+
+    /** A hedge and a second evaluation under rule F follow the first request at once; later passes back off. */
+    private static final int IMMEDIATE_PASS_COUNT = 3;
+
+    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+
+    private final QuorumReader reader;
+    private final Evidence evidence;
+    private final long startNanos;
+    private final List<Attempt> attempts = new ArrayList<>(3);
+    private final List<Attempt> evaluatorAttempts = new ArrayList<>(1);
+    private Route route;
+    private int passCount;
+    private long nextPassNanos;
+
+    RangeRead(QuorumReader reader, Evidence evidence, Route route) {
+        this.reader = reader;
+        this.evidence = evidence;
+        this.route = route;
+        startNanos = reader.ticker.getObservedNanos();
+    }
+
+    Route getRoute() {
+        return route;
+    }
+
+    void setRoute(Route currentRoute) {
+        route = currentRoute;
+    }
+
+    boolean isRetry() {
+        return passCount > 0;
+    }
+
+    boolean isBackingOff() {
+        return reader.ticker.getObservedNanos() < nextPassNanos;
+    }
+
+    void addAttempt(Attempt attempt, boolean isEvaluator) {
+        attempts.add(attempt);
+        if (isEvaluator) {
+            evaluatorAttempts.add(attempt);
+        }
+    }
+
+    /** Ends a planning pass that has sent a request for this range. */
+    void finishPass() {
+        if (isRetry()) {
+            reader.retryCounter.increment();
+        }
+        if (++passCount >= IMMEDIATE_PASS_COUNT) {
+            long backoffNanos = MILLISECONDS.toNanos(1) << Math.min(passCount - IMMEDIATE_PASS_COUNT, Byte.SIZE);
+            nextPassNanos = reader.ticker.getObservedNanos() + Math.min(backoffNanos, MAX_BACKOFF_NANOS);
+            reader.view.requestRefresh(route.getInterval());
+        }
+    }
+
+    boolean isAwaitingResponse() {
+        return hasAwaited(attempts);
+    }
+
+    boolean hasLostMajority() {
+        long ageNanos = reader.ticker.getObservedNanos() - startNanos;
+        if (ageNanos < DOWN_GRACE_NANOS) {
+            return false;
+        }
+        int usableCount = 0;
+        for (Member voter : getConfiguration().getVoters()) {
+            boolean hasRefused =
+                    ageNanos >= UNATTESTED_GRACE_NANOS && evidence.hasReply(voter.nodeId()) && !hasAttested(voter);
+            usableCount += reader.detector.isDown(voter.nodeId()) || hasRefused ? 0 : 1;
+        }
+        return usableCount < getConfiguration().getQuorumSize();
+    }
+
+    /**
+     * Returns the node that should evaluate next, or null if the round should wait.
+     *
+     * @param hasCandidate whether an evaluation awaits attestations; once a majority has attested, it has failed
+     */
+    @Nullable
+    String chooseEvaluator(boolean hasCandidate) {
+        if (hasAwaited(evaluatorAttempts) || (hasCandidate && !hasMajorityAttested())) {
+            return null;
+        }
+        String leader = route.leaderNodeId();
+        if (!isRetry() && leader != null && !reader.detector.isSuspected(leader)) {
+            return leader;
+        }
+        List<Member> voters = getConfiguration().getVoters();
+        Member best = null;
+        for (int index = 0; index < voters.size(); index++) {
+            // The rotation spreads the ranges of a failed leader over both followers.
+            Member voter = voters.get(
+                    Math.floorMod(index + Long.hashCode(route.getRangeId() * 0x9E3779B97F4A7C15L), voters.size()));
+            if (!hasOpen(evaluatorAttempts, voter.nodeId()) && (best == null || isBetterEvaluator(voter, best))) {
+                best = voter;
+            }
+        }
+        return best == null ? null : best.nodeId();
+    }
+
+    /**
+     * Returns the nodes that should attest. The first pass adds a node to {@code contactedNodeIds} only if a majority
+     * needs it. A retry asks every member, also those of {@code candidates}, whose configuration may be an older one.
+     */
+    List<String> chooseAttesters(Set<String> contactedNodeIds, List<Tile> candidates) {
+        List<String> attesters = new ArrayList<>(3);
+        if (isRetry()) {
+            addUnattestedMembers(route.descriptor(), attesters);
+            for (Tile candidate : candidates) {
+                addUnattestedMembers(candidate.evaluation().descriptor(), attesters);
+            }
+            return attesters;
+        }
+        int quorumSize = getConfiguration().getQuorumSize();
+        for (int preference = 0; preference < 3 && attesters.size() < quorumSize; preference++) {
+            for (Member member : getConfiguration().members()) {
+                String nodeId = member.nodeId();
+                if (member.isVoter()
+                        && (preference == 0 || attesters.size() < quorumSize)
+                        && preference
+                                == (reader.detector.isSuspected(nodeId)
+                                        ? 2
+                                        : contactedNodeIds.contains(nodeId) ? 0 : 1)) {
+                    attesters.add(nodeId);
+                }
+            }
+        }
+        return attesters;
+    }
+
+    private void addUnattestedMembers(RangeDescriptor descriptor, List<String> attesters) {
+        for (Member member : descriptor.configuration().members()) {
+            if (evidence.findAttestation(member, descriptor) == null
+                    && !hasOpen(attempts, member.nodeId())
+                    && !attesters.contains(member.nodeId())) {
+                attesters.add(member.nodeId());
+            }
+        }
+    }
+
+    /** The replica with the highest attested commit index satisfies rule F with the attestations at hand. */
+    private boolean isBetterEvaluator(Member voter, Member other) {
+        int order = Integer.compare(getPenalty(other), getPenalty(voter));
+        if (order == 0) {
+            order = Long.compare(getAttestedCommitIndex(voter), getAttestedCommitIndex(other));
+        }
+        return order == 0 ? voter.nodeId().equals(reader.fallbackEvaluators.get(route.getRangeId())) : order > 0;
+    }
+
+    /** Prefers a second attempt on a healthy node to the first on a suspected one. */
+    private int getPenalty(Member voter) {
+        int penalty = reader.detector.isSuspected(voter.nodeId()) ? 3 : 0;
+        for (Attempt attempt : evaluatorAttempts) {
+            penalty += attempt.getNodeId().equals(voter.nodeId()) ? 2 : 0;
+        }
+        return penalty;
+    }
+
+    private long getAttestedCommitIndex(Member voter) {
+        Attestation attestation = evidence.findAttestation(voter, route.descriptor());
+        return attestation != null && attestation.rangeId() == route.getRangeId() ? attestation.commitIndex() : -1;
+    }
+
+    private boolean hasMajorityAttested() {
+        return getConfiguration().getVoters().stream().filter(this::hasAttested).count()
+                >= getConfiguration().getQuorumSize();
+    }
+
+    private boolean hasAttested(Member member) {
+        return evidence.findAttestation(member, route.descriptor()) != null;
+    }
+
+    private Configuration getConfiguration() {
+        return route.descriptor().configuration();
+    }
+
+    private static boolean hasAwaited(List<Attempt> attempts) {
+        for (Attempt attempt : attempts) {
+            if (attempt.isAwaited()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasOpen(List<Attempt> attempts, String nodeId) {
+        for (Attempt attempt : attempts) {
+            if (attempt.isOpen() && attempt.getNodeId().equals(nodeId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

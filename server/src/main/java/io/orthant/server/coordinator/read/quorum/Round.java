@@ -1,0 +1,285 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Member;
+import io.orthant.server.coordinator.read.protocol.Evaluation;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.placement.Route;
+import io.orthant.server.replica.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects fresh evaluations of one batch until they tile its scope.
+ *
+ * <p>A planning pass looks at the gaps of the tiling and sends each node one frame for whatever they lack. Normally the
+ * first pass is the only one. A hedge, a stale route and a failed read rule are all repaired by another pass, and a late
+ * reply still counts. All work here is per range and batch; only the final sums are per query.
+ */
+final class Round {
+    /** The longest wait between passes while ranges back off or wait for their majority. */
+    private static final long REPAIR_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final class FrameDraft {
+        final List<Request.Target> targets = new ArrayList<>();
+        final List<RangeRead> reads = new ArrayList<>();
+        boolean hasEvaluator;
+    }
+
+    private record Assignment(
+            RangeRead read, IdInterval piece, @Nullable String evaluatorNodeId) {}
+
+    private final QuorumReader reader;
+    private final Batch batch;
+    private final Tiling tiling;
+    private final HedgePolicy.Attempts attempts;
+    private final Evidence evidence = new Evidence();
+    private final Map<Long, RangeRead> readsByRangeId = new HashMap<>();
+
+    /** Evaluations that lacked attestations when they arrived. */
+    private final Map<Long, List<Tile>> candidatesByRangeId = new HashMap<>();
+
+    private final Map<String, List<Tile>> candidatesByVoterNodeId = new HashMap<>();
+    private long nextPassNanos = Long.MAX_VALUE;
+    private long lastPassNanos = -1;
+    private boolean isFinished;
+
+    Round(QuorumReader reader, Batch batch) {
+        this.reader = reader;
+        this.batch = batch;
+        tiling = new Tiling(batch.getScope());
+        attempts = reader.hedgePolicy.createAttempts(batch);
+    }
+
+    /** Returns the number of frames sent. */
+    int start() {
+        if (tiling.isComplete()) {
+            finish(JobResult.Status.COMPLETE, List.of());
+        } else {
+            planFrames();
+            if (attempts.getCount() == 0) {
+                // This node has no routes yet.
+                nextPassNanos = 0;
+            }
+            reader.ticker.addPoller(this::poll);
+        }
+        return attempts.getCount();
+    }
+
+    private boolean poll() {
+        if (isFinished) {
+            return false;
+        }
+        if (batch.isAbandoned(reader.loop.getNanoTime())) {
+            finish(JobResult.Status.TIMEOUT, List.of());
+        } else if (attempts.markHedges() || reader.ticker.getObservedNanos() >= nextPassNanos) {
+            repairGaps();
+        }
+        return !isFinished;
+    }
+
+    private void repairGaps() {
+        batch.releaseSlot();
+        lastPassNanos = reader.ticker.getObservedNanos();
+        nextPassNanos = lastPassNanos + REPAIR_PERIOD_NANOS;
+        planFrames();
+    }
+
+    private void planFrames() {
+        List<Assignment> assignments = new ArrayList<>();
+        List<IdInterval> unavailable = new ArrayList<>();
+        Map<String, FrameDraft> drafts = new LinkedHashMap<>();
+        int pieceCount = 0;
+        for (IdInterval gap : tiling.getGaps()) {
+            for (Route route : reader.view.getRoutes(gap)) {
+                pieceCount++;
+                RangeRead read =
+                        readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
+                read.setRoute(route);
+                IdInterval piece = route.getInterval().intersect(gap);
+                if (read.hasLostMajority()) {
+                    unavailable.add(piece);
+                }
+                if (!read.isBackingOff()) {
+                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty());
+                    assignments.add(new Assignment(read, piece, evaluator));
+                    if (evaluator != null) {
+                        drafts.computeIfAbsent(evaluator, _ -> new FrameDraft());
+                    }
+                }
+            }
+        }
+        if (pieceCount > 0 && unavailable.size() == pieceCount) {
+            finish(JobResult.Status.UNAVAILABLE, unavailable);
+            return;
+        }
+        // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
+        for (Assignment assignment : assignments) {
+            addTargets(assignment, drafts);
+        }
+        drafts.forEach(this::sendFrame);
+    }
+
+    private void addTargets(Assignment assignment, Map<String, FrameDraft> drafts) {
+        RangeRead read = assignment.read();
+        Route route = read.getRoute();
+        String evaluator = assignment.evaluatorNodeId();
+        List<String> nodeIds = read.chooseAttesters(drafts.keySet(), getCandidates(read));
+        if (evaluator != null && !nodeIds.contains(evaluator)) {
+            nodeIds.add(evaluator);
+        }
+        for (String nodeId : nodeIds) {
+            FrameDraft draft = drafts.computeIfAbsent(nodeId, _ -> new FrameDraft());
+            boolean isEvaluator = nodeId.equals(evaluator);
+            draft.hasEvaluator |= isEvaluator;
+            draft.reads.add(read);
+            draft.targets.add(new Request.Target(
+                    assignment.piece(),
+                    route.descriptor().getGeneration(),
+                    isEvaluator,
+                    nodeId.equals(route.leaderNodeId()),
+                    read.isRetry()));
+        }
+        if (!nodeIds.isEmpty()) {
+            read.finishPass();
+        }
+    }
+
+    private void sendFrame(String nodeId, FrameDraft draft) {
+        Request.Frame frame = new Request.Frame(
+                draft.hasEvaluator ? batch.getJobs() : List.of(),
+                batch.getScope().getBounds(),
+                batch.getMode() == Query.Mode.BULK,
+                draft.targets);
+        HedgePolicy.Attempt attempt = attempts.sendRequest(
+                nodeId, frame, draft.hasEvaluator, response -> handleResponse(nodeId, draft, response));
+        for (int index = 0; index < draft.reads.size(); index++) {
+            draft.reads.get(index).addAttempt(attempt, draft.targets.get(index).isEvaluator());
+        }
+    }
+
+    private void handleResponse(String nodeId, FrameDraft draft, Response response) {
+        if (response instanceof Response.FrameResult result) {
+            evidence.addReply(nodeId, result.attestations());
+            for (Route route : result.routes()) {
+                reader.view.learnRoute(route.descriptor(), route.leaderNodeId());
+            }
+            for (Tile candidate : candidatesByVoterNodeId.getOrDefault(nodeId, List.of())) {
+                acceptIfFresh(candidate);
+            }
+            for (Evaluation evaluation : result.evaluations()) {
+                Tile tile = new Tile(nodeId, evaluation);
+                if (!acceptIfFresh(tile)) {
+                    addCandidate(tile);
+                }
+            }
+        }
+        if (tiling.isComplete()
+                || (batch.getMode() == Query.Mode.TAG_CHECK
+                        && findMissingOperands().isEmpty())) {
+            finish(JobResult.Status.COMPLETE, List.of());
+        } else if (hasStalledRange(draft)) {
+            // A pass costs time in proportion to the gaps, so a series of replies shares one per tick.
+            if (lastPassNanos != reader.ticker.getObservedNanos()) {
+                repairGaps();
+            } else {
+                nextPassNanos = lastPassNanos;
+            }
+        }
+    }
+
+    private boolean hasStalledRange(FrameDraft draft) {
+        for (int index = 0; index < draft.reads.size(); index++) {
+            if (!draft.reads.get(index).isAwaitingResponse()
+                    && tiling.overlapsGap(draft.targets.get(index).interval())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean acceptIfFresh(Tile tile) {
+        if (!ReadRules.isFresh(tile.evaluation(), evidence)) {
+            return false;
+        }
+        if (lastPassNanos >= 0 && tile.evaluation().leaderTerm() == 0 && tiling.overlapsGap(tile.getInterval())) {
+            reader.fallbackEvaluators.put(tile.evaluation().descriptor().getRangeId(), tile.nodeId());
+        }
+        tiling.addTile(tile);
+        return true;
+    }
+
+    private void addCandidate(Tile tile) {
+        RangeDescriptor descriptor = tile.evaluation().descriptor();
+        candidatesByRangeId
+                .computeIfAbsent(descriptor.getRangeId(), _ -> new ArrayList<>(1))
+                .add(tile);
+        for (Member member : descriptor.configuration().members()) {
+            if (member.isVoter()) {
+                candidatesByVoterNodeId
+                        .computeIfAbsent(member.nodeId(), _ -> new ArrayList<>())
+                        .add(tile);
+            }
+        }
+    }
+
+    private List<Tile> getCandidates(RangeRead read) {
+        return candidatesByRangeId.getOrDefault(read.getRoute().getRangeId(), List.of());
+    }
+
+    /** Returns the operands that no accepted evaluation knows. */
+    private BitSet findMissingOperands() {
+        int operandCount = 0;
+        for (Job job : batch.getJobs()) {
+            operandCount += job.operandCount();
+        }
+        BitSet missing = new BitSet(operandCount);
+        missing.set(0, operandCount);
+        for (Iterator<Tile> tiles = tiling.getTiles().iterator(); tiles.hasNext() && !missing.isEmpty(); ) {
+            missing.and(BitSet.valueOf(tiles.next().evaluation().missingOperands()));
+        }
+        return missing;
+    }
+
+    private void finish(JobResult.Status status, List<IdInterval> unavailable) {
+        isFinished = true;
+        attempts.cancelAll(status == JobResult.Status.COMPLETE);
+        int valueCount = 0;
+        for (Job job : batch.getJobs()) {
+            valueCount += job.getValueCount();
+        }
+        long[] sums = new long[valueCount];
+        BitSet missing = findMissingOperands();
+        for (Tile tile : tiling.getTiles()) {
+            long[] values = tile.evaluation().values();
+            for (int index = 0; index < valueCount; index++) {
+                sums[index] += values[index];
+            }
+        }
+        List<Tile> tiles = batch.getMode() == Query.Mode.SHARED ? List.of() : List.copyOf(tiling.getTiles());
+        List<JobResult> results = new ArrayList<>(batch.getJobs().size());
+        int valueOffset = 0;
+        int operandOffset = 0;
+        for (Job job : batch.getJobs()) {
+            long[] values = Arrays.copyOfRange(sums, valueOffset, valueOffset + job.getValueCount());
+            long[] missingOperands = missing.get(operandOffset, operandOffset + job.operandCount())
+                    .toLongArray();
+            results.add(new JobResult(status, values, missingOperands, unavailable, tiles));
+            valueOffset += job.getValueCount();
+            operandOffset += job.operandCount();
+        }
+        batch.complete(results);
+    }
+}

@@ -1,0 +1,72 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Disjoint accepted evaluations inside a scope, and the gaps between them (I2). */
+final class Tiling {
+    private final Scope scope;
+    private final NavigableMap<Long, Tile> tilesByFirstId = new TreeMap<>();
+    private final NavigableMap<Long, IdInterval> gapsByFirstId = new TreeMap<>();
+
+    Tiling(Scope scope) {
+        this.scope = scope;
+        scope.intervals().forEach(this::addGap);
+    }
+
+    boolean isComplete() {
+        return gapsByFirstId.isEmpty();
+    }
+
+    Collection<IdInterval> getGaps() {
+        return gapsByFirstId.values();
+    }
+
+    Collection<Tile> getTiles() {
+        return tilesByFirstId.values();
+    }
+
+    boolean overlapsGap(IdInterval interval) {
+        Map.Entry<Long, IdInterval> gap = gapsByFirstId.floorEntry(interval.lastId());
+        return gap != null && gap.getValue().lastId() >= interval.firstId();
+    }
+
+    /**
+     * Adds {@code tile} if it lies inside the scope and closes a gap. An unsplit range replaces its halves: combining one
+     * half with the rest of an older parent could show half of an update that the parent applied atomically.
+     */
+    void addTile(Tile tile) {
+        IdInterval interval = tile.getInterval();
+        if (!overlapsGap(interval) || !scope.contains(interval) || cutsTile(interval)) {
+            return;
+        }
+        tilesByFirstId.subMap(interval.firstId(), true, interval.lastId(), true).clear();
+        tilesByFirstId.put(interval.firstId(), tile);
+        while (overlapsGap(interval)) {
+            IdInterval gap = gapsByFirstId.floorEntry(interval.lastId()).getValue();
+            gapsByFirstId.remove(gap.firstId());
+            if (gap.firstId() < interval.firstId()) {
+                addGap(new IdInterval(gap.firstId(), interval.firstId() - 1));
+            }
+            if (gap.lastId() > interval.lastId()) {
+                addGap(new IdInterval(interval.lastId() + 1, gap.lastId()));
+            }
+        }
+    }
+
+    private boolean cutsTile(IdInterval interval) {
+        Map.Entry<Long, Tile> before = tilesByFirstId.lowerEntry(interval.firstId());
+        Map.Entry<Long, Tile> last = tilesByFirstId.floorEntry(interval.lastId());
+        return (before != null && before.getValue().getInterval().lastId() >= interval.firstId())
+                || (last != null && last.getValue().getInterval().lastId() > interval.lastId());
+    }
+
+    private void addGap(IdInterval gap) {
+        gapsByFirstId.put(gap.firstId(), gap);
+    }
+}

@@ -1,0 +1,170 @@
+package io.orthant.server.coordinator.read.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Transport;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Sends requests and matches their responses. Only the event loop may call it. */
+public final class RpcClient {
+    /** Connections report their failures, so retransmission only covers a dropped reply and may be slow. */
+    private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(400);
+
+    /** The age of a request at which its node is probed, if nothing else shows that the node is late. */
+    private static final long PROBE_AGE_NANOS = MILLISECONDS.toNanos(25);
+
+    /** A request that awaits its response. */
+    public final class PendingCall {
+        private final long callId = nextCallId++;
+        private final String nodeId;
+        private final Request request;
+        private final long deadlineNanos;
+        private final Consumer<Response> callback;
+        private final long startNanos = ticker.getObservedNanos();
+        private long lastSendNanos;
+
+        private PendingCall(String nodeId, Request request, long deadlineNanos, Consumer<Response> callback) {
+            this.nodeId = nodeId;
+            this.request = request;
+            this.deadlineNanos = deadlineNanos;
+            this.callback = callback;
+        }
+
+        /** Drops the callback and tells the node to stop working. It has no effect after the response. */
+        public void cancel() {
+            if (pendingCalls.remove(callId) != null) {
+                transport.send(nodeId, Transport.Lane.INTERACTIVE, new Message.Cancel(callId));
+            }
+        }
+
+        private void transmit() {
+            lastSendNanos = ticker.getObservedNanos();
+            Message.Call call = new Message.Call(callId, deadlineNanos - loop.getNanoTime(), request);
+            if (!transport.send(nodeId, Transport.Lane.INTERACTIVE, call)) {
+                detector.recordDisconnect(nodeId);
+                refuseLater();
+            }
+        }
+
+        private void refuseLater() {
+            loop.execute(() -> completeCall(callId, new Response.Refusal()));
+        }
+    }
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final Ticker ticker;
+    private final FailureDetector detector;
+    private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+    private boolean isPolling;
+
+    /** Starts at random, since a reply to a call from before a restart would pass as fresh evidence (I4). */
+    private long nextCallId;
+
+    public RpcClient(Environment environment, Transport transport) {
+        this.loop = environment.loop();
+        this.transport = transport;
+        ticker = new Ticker(loop);
+        detector = new FailureDetector(environment, transport, ticker);
+    }
+
+    public void start(RandomGenerator random) {
+        nextCallId = random.nextLong() >>> 2;
+        detector.start();
+        transport.register(Message.Reply.class, (sender, reply) -> {
+            detector.recordMessage(sender);
+            PendingCall call = pendingCalls.get(reply.callId());
+            if (call != null && call.nodeId.equals(sender)) {
+                completeCall(reply.callId(), reply.response());
+            }
+        });
+        transport.addDisconnectListener(nodeId -> {
+            detector.recordDisconnect(nodeId);
+            for (PendingCall call : pendingCalls.values()) {
+                if (call.nodeId.equals(nodeId)) {
+                    call.refuseLater();
+                }
+            }
+        });
+    }
+
+    public Ticker getTicker() {
+        return ticker;
+    }
+
+    public FailureDetector getDetector() {
+        return detector;
+    }
+
+    /**
+     * Sends {@code request}. Unless the call is cancelled, {@code callback} runs once, in a later task; it gets a refusal
+     * if the connection breaks or the deadline passes.
+     */
+    public PendingCall sendRequest(String nodeId, Request request, long deadlineNanos, Consumer<Response> callback) {
+        PendingCall call = new PendingCall(nodeId, request, deadlineNanos, callback);
+        pendingCalls.put(call.callId, call);
+        if (!isPolling) {
+            isPolling = true;
+            ticker.addPoller(this::pollCalls);
+        }
+        call.transmit();
+        return call;
+    }
+
+    /**
+     * Like {@link #sendRequest}, for a request that only one node can serve. {@code callback} also gets a refusal when the
+     * request is abandoned and, unless {@code waitsForPausedNode}, when the node stops responding.
+     */
+    public void sendUnhedgedRequest(
+            String nodeId,
+            Request request,
+            long deadlineNanos,
+            BooleanSupplier isAbandoned,
+            boolean waitsForPausedNode,
+            Consumer<Response> callback) {
+        PendingCall call = sendRequest(nodeId, request, deadlineNanos, callback);
+        ticker.addPoller(() -> {
+            if (!pendingCalls.containsKey(call.callId)) {
+                return false;
+            }
+            if (isAbandoned.getAsBoolean() || (!waitsForPausedNode && detector.isStopped(nodeId))) {
+                call.cancel();
+                callback.accept(new Response.Refusal());
+            }
+            return true;
+        });
+    }
+
+    private void completeCall(long callId, Response response) {
+        PendingCall call = pendingCalls.remove(callId);
+        if (call != null) {
+            call.callback.accept(response);
+        }
+    }
+
+    private boolean pollCalls() {
+        long observedNanos = ticker.getObservedNanos();
+        long now = loop.getNanoTime();
+        for (PendingCall call : pendingCalls.values()) {
+            if (now - call.deadlineNanos >= 0) {
+                call.refuseLater();
+            } else if (observedNanos - call.lastSendNanos
+                    >= RETRANSMIT_NANOS + (call.lastSendNanos - call.startNanos) / 2) {
+                call.transmit();
+            } else if (observedNanos - call.startNanos >= PROBE_AGE_NANOS) {
+                detector.probeBusyNode(call.nodeId);
+            }
+        }
+        isPolling = !pendingCalls.isEmpty();
+        return isPolling;
+    }
+}

@@ -1,0 +1,82 @@
+package io.orthant.server.coordinator.read.rpc;
+
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Dispatches requests to their handlers and sends the responses. Only the event loop may call it. */
+public final class RpcServer {
+    /** Far above what the admission control of all coordinators lets through, and a few MB of requests (I8). */
+    private static final int MAX_ACTIVE_CALLS = 16_384;
+
+    private record CallKey(String senderNodeId, long callId) {}
+
+    /** A request in progress. Its handler must call {@link #respond} once, also if it is abandoned. */
+    public final class ActiveCall {
+        private final CallKey key;
+        private final long deadlineNanos;
+        private volatile boolean isCancelled;
+
+        private ActiveCall(CallKey key, long deadlineNanos) {
+            this.key = key;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        public String getSenderNodeId() {
+            return key.senderNodeId();
+        }
+
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        /** Returns whether the sender no longer waits. Any thread may call it. */
+        public boolean isAbandoned() {
+            return isCancelled || loop.getNanoTime() - deadlineNanos >= 0;
+        }
+
+        public void respond(Response response) {
+            activeCalls.remove(key);
+            if (!isAbandoned()) {
+                boolean isLarge = response instanceof Response.IdBlock || response instanceof Response.TagTotals;
+                Transport.Lane lane = isLarge ? Transport.Lane.BULK : Transport.Lane.INTERACTIVE;
+                transport.send(key.senderNodeId(), lane, new Message.Reply(key.callId(), response));
+            }
+        }
+    }
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final Map<CallKey, ActiveCall> activeCalls = new HashMap<>();
+
+    public RpcServer(EventLoop loop, Transport transport) {
+        this.loop = loop;
+        this.transport = transport;
+    }
+
+    public void start(BiConsumer<Request, ActiveCall> handler) {
+        transport.register(Message.Call.class, (sender, message) -> {
+            CallKey key = new CallKey(sender, message.callId());
+            ActiveCall call = new ActiveCall(key, loop.getNanoTime() + message.timeoutNanos());
+            if (activeCalls.putIfAbsent(key, call) != null) {
+                return;
+            }
+            if (activeCalls.size() > MAX_ACTIVE_CALLS) {
+                call.respond(new Response.Refusal());
+            } else {
+                handler.accept(message.request(), call);
+            }
+        });
+        transport.register(Message.Cancel.class, (sender, message) -> {
+            ActiveCall call = activeCalls.get(new CallKey(sender, message.callId()));
+            if (call != null) {
+                call.isCancelled = true;
+            }
+        });
+    }
+}

@@ -1,0 +1,96 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.coordinator.read.protocol.Evaluation;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.Operand;
+import io.orthant.server.replica.ReadView;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The jobs of a frame, compiled once for all ranges. Immutable. */
+final class CompiledJobs {
+    private record CompiledJob(Job job, List<Plan> plans, List<Operand> operands) {}
+
+    private final List<CompiledJob> jobs = new ArrayList<>();
+    private final List<Plan> countPlans = new ArrayList<>();
+    private final int valueCount;
+
+    /** The coordinator has validated the expressions. */
+    CompiledJobs(List<Job> sourceJobs) {
+        int totalValueCount = 0;
+        for (Job job : sourceJobs) {
+            List<Expression> expressions = new ArrayList<>(job.arguments().size());
+            List<Plan> plans = new ArrayList<>(job.arguments().size());
+            if (job.kind() != Job.Kind.SUGGEST_TAGS) {
+                job.arguments().forEach(text -> expressions.add(ExpressionParser.parse(text)));
+            }
+            if (job.getValueCount() > 0) {
+                expressions.forEach(expression -> plans.add(Plan.compile(expression)));
+            }
+            if (job.kind() == Job.Kind.COUNT) {
+                countPlans.addAll(plans);
+            }
+            jobs.add(new CompiledJob(job, plans, job.operandCount() == 0 ? List.of() : Operand.listAll(expressions)));
+            totalValueCount += job.getValueCount();
+        }
+        valueCount = totalValueCount;
+    }
+
+    /** Returns the plans of all {@code COUNT} jobs, which the caller evaluates together with those of other frames. */
+    List<Plan> getCountPlans() {
+        return countPlans;
+    }
+
+    /** Evaluates the other jobs; the results of the count plans are in {@code counts} from {@code countOffset} on. */
+    Evaluation createEvaluation(ReadView view, IdInterval interval, long[] counts, int countOffset) {
+        RangeVersion version = view.data();
+        long[] values = new long[valueCount];
+        BitSet missingOperands = new BitSet();
+        List<String> tagNames = List.of();
+        int countIndex = countOffset;
+        int valueIndex = 0;
+        int operandIndex = 0;
+        for (CompiledJob compiled : jobs) {
+            int planCount = compiled.plans().size();
+            switch (compiled.job().kind()) {
+                case COUNT -> {
+                    System.arraycopy(counts, countIndex, values, valueIndex, planCount);
+                    countIndex += planCount;
+                }
+                case OVERLAP -> {
+                    long[][] matrix =
+                            Evaluator.getForCurrentThread().countOverlaps(compiled.plans(), version, interval);
+                    for (int row = 0; row < planCount; row++) {
+                        System.arraycopy(matrix[row], 0, values, valueIndex + row * planCount, planCount);
+                    }
+                }
+                case SUGGEST_TAGS ->
+                    tagNames =
+                            NearMatches.findInVersion(compiled.job().arguments().getFirst(), version);
+                case CHECK_TAGS -> {}
+            }
+            valueIndex += compiled.job().getValueCount();
+            for (Operand operand : compiled.operands()) {
+                if (!(operand.isPrefix() ? version.hasTagWithPrefix(operand.name()) : version.hasTag(operand.name()))) {
+                    missingOperands.set(operandIndex);
+                }
+                operandIndex++;
+            }
+        }
+        return new Evaluation(
+                view.descriptor(),
+                interval,
+                view.appliedIndex(),
+                view.leaderTerm(),
+                values,
+                missingOperands.toLongArray(),
+                tagNames);
+    }
+}

@@ -1,0 +1,132 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.placement.Route;
+import io.orthant.server.replica.Attestation;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReadView;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Answers frames: attests on the event loop and evaluates on workers. Only the event loop may call it. */
+public final class FrameService {
+    /** A backstop behind the coordinators' admission control (I8). */
+    private static final int MAX_ACTIVE_JOB_COUNT = 32_768;
+
+    private record Assignment(LocalReplica replica, long minimumIndex) {}
+
+    private final Environment environment;
+    private final LocalReplicas replicas;
+    private final PinTable pins;
+
+    /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
+    private final Map<Long, RangeTask> latestTasks = new HashMap<>();
+
+    private int activeJobCount;
+
+    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins) {
+        this.environment = environment;
+        this.replicas = replicas;
+        this.pins = pins;
+    }
+
+    public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {
+        if (!replicas.isStarted() || activeJobCount + frame.jobs().size() > MAX_ACTIVE_JOB_COUNT) {
+            call.respond(
+                    replicas.isStarted()
+                            ? new Response.Refusal()
+                            : new Response.FrameResult(List.of(), List.of(), List.of()));
+            return;
+        }
+        List<Attestation> attestations = new ArrayList<>(frame.targets().size());
+        List<Route> routes = new ArrayList<>(0);
+        List<Assignment> evaluators = new ArrayList<>();
+        for (Request.Target target : frame.targets()) {
+            for (LocalReplica replica : findOverlapping(target.interval())) {
+                Attestation attestation = replica.attest();
+                if (attestation == null) {
+                    continue;
+                }
+                // A replica that has not split yet overlaps several consecutive targets.
+                if (attestations.isEmpty() || attestations.getLast().rangeId() != attestation.rangeId()) {
+                    attestations.add(attestation);
+                }
+                if (target.isEvaluator()
+                        && (evaluators.isEmpty()
+                                || !evaluators.getLast().replica().equals(replica))) {
+                    evaluators.add(new Assignment(replica, target.isRetry() ? attestation.commitIndex() : 0));
+                }
+                RangeDescriptor descriptor = replica.getDescriptor();
+                if (descriptor.getGeneration() != target.generation()
+                        || replica.isLeader() != target.isPresumedLeader()
+                        || !descriptor.interval().contains(target.interval())) {
+                    routes.add(new Route(descriptor, replica.getLeaderNodeId()));
+                }
+            }
+        }
+        if (evaluators.isEmpty()) {
+            call.respond(new Response.FrameResult(attestations, List.of(), routes));
+            return;
+        }
+        activeJobCount += frame.jobs().size();
+        FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), evaluations -> {
+            activeJobCount -= frame.jobs().size();
+            call.respond(new Response.FrameResult(attestations, evaluations, routes));
+        });
+        for (int index = 0; index < evaluators.size(); index++) {
+            FrameWork.Slot slot = new FrameWork.Slot(work, index);
+            LocalReplica replica = evaluators.get(index).replica();
+            replica.awaitView(
+                    evaluators.get(index).minimumIndex(), view -> startEvaluation(frame, slot, replica, view));
+        }
+    }
+
+    private void startEvaluation(
+            Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {
+        if (view == null || !view.descriptor().interval().overlaps(frame.bounds())) {
+            slot.complete(null);
+            return;
+        }
+        IdInterval interval = view.descriptor().interval().intersect(frame.bounds());
+        long pinId = frame.jobs().getFirst().pinId();
+        if (pinId != Job.NO_PIN) {
+            pins.pinVersion(pinId, new PinnedVersion(interval, view.appliedIndex()), view.data());
+        }
+        long rangeId = view.descriptor().getRangeId();
+        boolean isShareable = !frame.isBulk() && pinId == Job.NO_PIN;
+        RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
+        if (latest == null || !latest.tryJoin(slot, view, interval)) {
+            RangeTask task = new RangeTask(environment.loop(), replica, slot, view, interval);
+            if (isShareable) {
+                latestTasks.put(rangeId, task);
+            }
+            environment.workers().execute(frame.isBulk() ? Workers.Priority.BULK : Workers.Priority.INTERACTIVE, task);
+        }
+    }
+
+    private List<LocalReplica> findOverlapping(IdInterval interval) {
+        LocalReplica first = replicas.findReplicaContaining(interval.firstId());
+        if (first != null && first.getDescriptor().interval().contains(interval)) {
+            return List.of(first);
+        }
+        List<LocalReplica> overlapping = new ArrayList<>();
+        for (LocalReplica replica : replicas.getReplicas()) {
+            if (replica.getDescriptor().interval().overlaps(interval)) {
+                overlapping.add(replica);
+            }
+        }
+        return overlapping;
+    }
+}

@@ -1,0 +1,74 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.server.coordinator.read.protocol.Evaluation;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The evaluations of one frame, which workers complete in parallel. Any thread may call it. */
+final class FrameWork {
+    /** The share of one range. */
+    record Slot(FrameWork work, int index) {
+        /** Must be called exactly once; null means that the range was not evaluated. */
+        void complete(@Nullable Evaluation evaluation) {
+            work.evaluations[index] = evaluation;
+            if (work.pendingCount.decrementAndGet() == 0) {
+                work.loop.execute(work::finish);
+            }
+        }
+    }
+
+    private final List<Job> jobs;
+    private final RpcServer.ActiveCall call;
+    private final EventLoop loop;
+    private final Consumer<List<Evaluation>> callback;
+    private final @Nullable Evaluation[] evaluations;
+    private final AtomicInteger pendingCount;
+    private @Nullable CompiledJobs compiledJobs;
+
+    FrameWork(
+            Request.Frame frame,
+            RpcServer.ActiveCall call,
+            int rangeCount,
+            EventLoop loop,
+            Consumer<List<Evaluation>> callback) {
+        this.call = call;
+        this.loop = loop;
+        this.callback = callback;
+        jobs = frame.jobs();
+        evaluations = new Evaluation[rangeCount];
+        pendingCount = new AtomicInteger(rangeCount);
+    }
+
+    boolean isAbandoned() {
+        return call.isAbandoned();
+    }
+
+    int getJobCount() {
+        return jobs.size();
+    }
+
+    /** The first worker compiles for all, which keeps parsing off the event loop. */
+    synchronized CompiledJobs compileJobs() {
+        if (compiledJobs == null) {
+            compiledJobs = new CompiledJobs(jobs);
+        }
+        return compiledJobs;
+    }
+
+    private void finish() {
+        List<Evaluation> completed = new ArrayList<>(evaluations.length);
+        for (Evaluation evaluation : evaluations) {
+            if (evaluation != null) {
+                completed.add(evaluation);
+            }
+        }
+        callback.accept(completed);
+    }
+}

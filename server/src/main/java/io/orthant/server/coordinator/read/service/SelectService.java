@@ -1,0 +1,62 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.evaluation.Selection;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
+import java.util.stream.LongStream;
+
+/** Serves the IDs of an audience in a pinned version, one bounded block per request. Only the event loop may call it. */
+public final class SelectService {
+    /** A dense range of 2^20 IDs fits one block, so that a failover seldom meets a range that is half sent. */
+    public static final int MAX_BLOCK_BYTES = 136 << 10;
+
+    private final Environment environment;
+    private final PinTable pins;
+
+    public SelectService(Environment environment, PinTable pins) {
+        this.environment = environment;
+        this.pins = pins;
+    }
+
+    public void handleRequest(Request.SelectIds request, RpcServer.ActiveCall call) {
+        RangeVersion version = pins.findVersion(request.pinId(), request.version());
+        if (version == null) {
+            call.respond(new Response.Refusal());
+            return;
+        }
+        environment.workers().execute(Workers.Priority.BULK, () -> {
+            Response response = call.isAbandoned() ? new Response.Refusal() : selectIds(request, version);
+            environment.loop().execute(() -> call.respond(response));
+        });
+    }
+
+    private static Response selectIds(Request.SelectIds request, RangeVersion version) {
+        Plan plan = Plan.compile(ExpressionParser.parse(request.expression()));
+        IdInterval interval =
+                new IdInterval(request.fromId(), request.version().interval().lastId());
+        Selection selection =
+                Evaluator.getForCurrentThread().select(plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES);
+        if (!request.isSummary()) {
+            return new Response.IdBlock(selection.ids().toBytes(), new long[0], selection.nextId());
+        }
+        return new Response.IdBlock(new byte[0], summarizeChunks(selection.ids()), selection.nextId());
+    }
+
+    /** Returns each non-empty chunk as its first ID plus its cardinality minus one. */
+    public static long[] summarizeChunks(IdSet ids) {
+        LongStream.Builder chunks = LongStream.builder();
+        for (IdSet.Cursor cursor = ids.openCursor(); cursor.next(); ) {
+            chunks.add(cursor.getBaseId() + (cursor.getCardinality() - 1));
+        }
+        return chunks.build().toArray();
+    }
+}

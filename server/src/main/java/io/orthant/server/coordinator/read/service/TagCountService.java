@@ -1,0 +1,176 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.bitmap.evaluation.Audience;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.evaluation.TagCounts;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums tag counts over pinned versions, for breakdowns and tag listings. The nodes form a reduction tree, so none receives
+ * more than {@link #FAN_IN} values per tag, however many ranges there are. Only the event loop may call it.
+ */
+public final class TagCountService {
+    /** Three levels cover 585 nodes, and merging 8 lists of 60,000 tags takes about as long as evaluating one range. */
+    private static final int FAN_IN = 8;
+
+    /** Each range in progress holds its audience and a count for every tag (I8). */
+    private static final int MAX_PARALLEL_RANGES = 4;
+
+    private static final int MAX_WIDE_EVALUATIONS = 2;
+
+    /** A query for at most this many tags needs little memory, and does not queue behind wide ones. */
+    public static final int MAX_NARROW_TAG_COUNT = 2_048;
+
+    /** About 3 ms of work if all of them are dense. */
+    private static final int LISTED_TAGS_PER_TASK = 256;
+
+    private final Environment environment;
+    private final PinTable pins;
+    private final RpcClient rpc;
+    private final AsyncSemaphore wideEvaluations;
+
+    public TagCountService(Environment environment, PinTable pins, RpcClient rpc) {
+        this.environment = environment;
+        this.pins = pins;
+        this.rpc = rpc;
+        wideEvaluations = new AsyncSemaphore(environment.loop(), MAX_WIDE_EVALUATIONS);
+    }
+
+    public void handleRequest(Request.CountTags request, RpcServer.ActiveCall call) {
+        Reduction reduction = new Reduction(request, call);
+        if (request.query().limit() <= MAX_NARROW_TAG_COUNT) {
+            reduction.start(() -> {});
+        } else {
+            // The permit covers only local work: holding it while waiting for other nodes could deadlock.
+            wideEvaluations.acquirePermit(() -> reduction.start(wideEvaluations::releasePermit));
+        }
+    }
+
+    /** One node of the tree. */
+    private final class Reduction {
+        private final Request.CountTags request;
+        private final Request.TagQuery query;
+        private final RpcServer.ActiveCall call;
+        private final ArrayDeque<PinnedVersion> waitingVersions;
+        private Response.TagTotals totals = TagTotalsBuilder.EMPTY;
+        private Runnable permitReleaser = () -> {};
+        private int pendingInputCount;
+        private int activeRangeCount;
+        private volatile boolean hasFailed;
+
+        Reduction(Request.CountTags request, RpcServer.ActiveCall call) {
+            this.request = request;
+            this.call = call;
+            query = request.query();
+            waitingVersions = new ArrayDeque<>(request.shares().getFirst().versions());
+        }
+
+        void start(Runnable releaser) {
+            permitReleaser = releaser;
+            pendingInputCount = 1;
+            List<Request.Share> others =
+                    request.shares().subList(1, request.shares().size());
+            int subtreeSize = Math.ceilDiv(others.size(), FAN_IN);
+            for (int start = 0; start < others.size() && !isAbandoned(); start += subtreeSize) {
+                List<Request.Share> subtree =
+                        List.copyOf(others.subList(start, Math.min(others.size(), start + subtreeSize)));
+                pendingInputCount++;
+                rpc.sendUnhedgedRequest(
+                        subtree.getFirst().nodeId(),
+                        new Request.CountTags(request.pinId(), query, subtree),
+                        call.getDeadlineNanos(),
+                        this::isAbandoned,
+                        false,
+                        this::addSubtree);
+            }
+            startRanges();
+        }
+
+        private boolean isAbandoned() {
+            return hasFailed || call.isAbandoned();
+        }
+
+        private void addSubtree(Response response) {
+            if (response instanceof Response.TagTotals subtotals) {
+                environment.workers().execute(Workers.Priority.BULK, () -> {
+                    addTotals(subtotals);
+                    environment.loop().execute(this::finishInput);
+                });
+            } else {
+                hasFailed = true;
+                finishInput();
+            }
+        }
+
+        private void startRanges() {
+            while (activeRangeCount < MAX_PARALLEL_RANGES && !waitingVersions.isEmpty() && !isAbandoned()) {
+                PinnedVersion key = waitingVersions.remove();
+                RangeVersion version = pins.findVersion(request.pinId(), key);
+                if (version == null) {
+                    hasFailed = true;
+                    break;
+                }
+                activeRangeCount++;
+                environment.workers().execute(Workers.Priority.BULK, () -> {
+                    Plan plan = Plan.compile(ExpressionParser.parse(query.expression()));
+                    Audience audience = Evaluator.getForCurrentThread().materialize(plan, version, key.interval());
+                    countNextTags(audience, new TagTotalsBuilder(), query.fromTag());
+                });
+            }
+            if (activeRangeCount == 0) {
+                permitReleaser.run();
+                finishInput();
+            }
+        }
+
+        /** Runs on a worker, for a few milliseconds at a time, so that interactive counts get their turn. */
+        private void countNextTags(Audience audience, TagTotalsBuilder builder, @Nullable String fromTag) {
+            Evaluator evaluator = Evaluator.getForCurrentThread();
+            List<String> listedTags = query.tags();
+            String nextTag;
+            if (listedTags == null) {
+                TagCounts page =
+                        evaluator.countTags(audience, query.prefix(), fromTag, query.limit() - builder.getTagCount());
+                builder.addTags(page.tags(), page.counts());
+                nextTag = builder.getTagCount() < query.limit() ? page.nextTag() : null;
+            } else {
+                int end = Math.min(listedTags.size(), builder.getTagCount() + LISTED_TAGS_PER_TASK);
+                List<String> page = listedTags.subList(builder.getTagCount(), end);
+                builder.addTags(page, evaluator.countTags(audience, page));
+                nextTag = end < listedTags.size() ? listedTags.get(end) : null;
+            }
+            if (nextTag != null && !isAbandoned()) {
+                environment.workers().execute(Workers.Priority.BULK, () -> countNextTags(audience, builder, nextTag));
+                return;
+            }
+            addTotals(builder.build(audience.getCardinality()));
+            environment.loop().execute(() -> {
+                activeRangeCount--;
+                startRanges();
+            });
+        }
+
+        private synchronized void addTotals(Response.TagTotals addend) {
+            totals = TagTotalsBuilder.merge(totals, addend, query.limit());
+        }
+
+        /** Being abandoned is permanent, so totals that lack a part are never sent. */
+        private void finishInput() {
+            if (--pendingInputCount == 0) {
+                call.respond(isAbandoned() ? new Response.Refusal() : totals);
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.orthant.server.coordinator.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Drives the limiter with one of nine nodes whose queries a FIFO server completes at one per 3 ms. */
+class AdmissionControlTest {
+    private static final int NODE_COUNT = 9;
+    private static final int SERVICE_MILLIS = 3;
+
+    private final AdmissionControl admission = new AdmissionControl(0);
+    private final ArrayDeque<Long> startTimes = new ArrayDeque<>();
+    private long now;
+    private int refusedCount;
+    private int completedCount;
+    private long maxLatencyNanos;
+
+    @Test
+    void admitsRepeatedBursts() {
+        for (int burst = 0; burst < 3; burst++) {
+            IntStream.range(0, 300).forEach(_ -> submitQuery());
+            runLoad(10_000, 9);
+        }
+        assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void keepsGoodputAndLatencyAtThreeTimesSaturationAndRecovers() {
+        runLoad(8_000, 1);
+        completedCount = 0;
+        maxLatencyNanos = 0;
+        runLoad(3_000, 1);
+        assertThat(completedCount).isEqualTo(3_000 / SERVICE_MILLIS);
+        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(250));
+
+        runLoad(2_000, 9);
+        refusedCount = 0;
+        IntStream.range(0, 300).forEach(_ -> submitQuery());
+        assertThat(refusedCount).isZero();
+    }
+
+    private void runLoad(int durationMillis, int arrivalGapMillis) {
+        for (int millis = 0; millis < durationMillis; millis++) {
+            now += MILLISECONDS.toNanos(1);
+            if (millis % arrivalGapMillis == 0) {
+                submitQuery();
+            }
+            if (millis % SERVICE_MILLIS == 0 && !startTimes.isEmpty()) {
+                long latencyNanos = now - startTimes.remove();
+                admission.release();
+                admission.recordLatency(latencyNanos);
+                maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
+                completedCount++;
+            }
+        }
+    }
+
+    private void submitQuery() {
+        if (admission.tryAdmit(now, NODE_COUNT)) {
+            startTimes.add(now);
+        } else {
+            refusedCount++;
+        }
+    }
+}
