@@ -20,6 +20,7 @@ import io.orthant.client.api.Update;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.client.api.UsersResponse;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -286,6 +287,15 @@ public final class OrthantClient implements AutoCloseable {
 
     public List<NodeInfo> getNodes() {
         return get("/v1/nodes", NodesResponse.class).nodes();
+    }
+
+    /** Returns the Prometheus metrics of the node at {@code nodeUrl}. */
+    public CompletableFuture<String> getMetricsAsync(String nodeUrl) {
+        Request request = new Request("/metrics", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
+        return dispatcher
+                .getTransport()
+                .send(ClientBuilder.parseUrl(nodeUrl), request, request.timeout())
+                .thenApply(body -> new String(body, StandardCharsets.UTF_8));
     }
 
     public AdminClient getAdmin() {

@@ -1,0 +1,161 @@
+package io.orthant.cli;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.cli.command.BreakdownCommand;
+import io.orthant.cli.command.ClusterCommand;
+import io.orthant.cli.command.CountCommand;
+import io.orthant.cli.command.CountsCommand;
+import io.orthant.cli.command.DeleteUsersCommand;
+import io.orthant.cli.command.DemoCommand;
+import io.orthant.cli.command.DropCommand;
+import io.orthant.cli.command.DurationConverter;
+import io.orthant.cli.command.ExportCommand;
+import io.orthant.cli.command.ImportCommand;
+import io.orthant.cli.command.InitCommand;
+import io.orthant.cli.command.MoveCommand;
+import io.orthant.cli.command.NodeCommand;
+import io.orthant.cli.command.NodesCommand;
+import io.orthant.cli.command.OverlapCommand;
+import io.orthant.cli.command.RangesCommand;
+import io.orthant.cli.command.SaveCommand;
+import io.orthant.cli.command.ServerCommand;
+import io.orthant.cli.command.SplitCommand;
+import io.orthant.cli.command.TagsCommand;
+import io.orthant.cli.command.UsersCommand;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import picocli.AutoComplete.GenerateCompletion;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code orthant} command. Exits with 0 on success, 2 for invalid input, and 1 for any other failure. */
+@Command(
+        name = "orthant",
+        description = "Exact counts of set expressions over user IDs.",
+        version = "orthant 0.1.0",
+        mixinStandardHelpOptions = true,
+        usageHelpAutoWidth = true,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            DemoCommand.class,
+            CountCommand.class,
+            CountsCommand.class,
+            BreakdownCommand.class,
+            OverlapCommand.class,
+            UsersCommand.class,
+            TagsCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
+            SaveCommand.class,
+            DropCommand.class,
+            DeleteUsersCommand.class,
+            ClusterCommand.class,
+            ServerCommand.class,
+            InitCommand.class,
+            NodesCommand.class,
+            NodeCommand.class,
+            RangesCommand.class,
+            SplitCommand.class,
+            MoveCommand.class,
+            GenerateCompletion.class);
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(execute(arguments));
+    }
+
+    static int execute(String... arguments) {
+        CommandLine commandLine = new CommandLine(new Main());
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        return commandLine
+                .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, DurationConverter::parseDuration)
+                .setParameterExceptionHandler((failure, ignored) -> reportUsageError(failure))
+                .setExecutionExceptionHandler((failure, command, ignored) -> reportFailure(failure, command.getErr()))
+                .execute(arguments);
+    }
+
+    /** Building the model of a command takes milliseconds, so only help and completion build them all. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> type : SUBCOMMANDS) {
+            if (arguments.length > 0
+                    && type != GenerateCompletion.class
+                    && type.getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(type);
+            }
+        }
+        return SUBCOMMANDS;
+    }
+
+    private static int reportUsageError(ParameterException failure) {
+        CommandLine command = failure.getCommandLine();
+        PrintWriter err = command.getErr();
+        err.println("orthant: " + failure.getMessage());
+        UnmatchedArgumentException.printSuggestions(failure, err);
+        if (command.getSubcommands().isEmpty() || failure instanceof UnmatchedArgumentException) {
+            err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        } else {
+            command.usage(err);
+        }
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Throwable failure, PrintWriter err) {
+        switch (failure) {
+            case UncheckedIOException unchecked -> {
+                return reportFailure(Objects.requireNonNull(unchecked.getCause()), err);
+            }
+            case OrthantException known -> {
+                err.println("orthant: " + known.getMessage());
+                known.getFailedRanges().forEach(range -> err.println("  failed: " + describe(range)));
+                boolean isInvalid =
+                        known.getCode().getHttpStatus() == 400 || known.getCode() == ErrorCode.LIMIT_EXCEEDED;
+                return isInvalid ? ExitCode.USAGE : ExitCode.SOFTWARE;
+            }
+            case IllegalArgumentException invalid -> {
+                err.println("orthant: " + invalid.getMessage());
+                return ExitCode.USAGE;
+            }
+            case NoSuchFileException missing -> {
+                err.println("orthant: " + missing.getFile() + ": no such file or directory");
+                return ExitCode.USAGE;
+            }
+            case AccessDeniedException denied -> err.println("orthant: " + denied.getFile() + ": permission denied");
+            case IOException io -> {
+                // A closed pipe means that the reader, such as head, has seen enough.
+                if (!"Broken pipe".equals(io.getMessage())) {
+                    err.println("orthant: " + Objects.requireNonNullElse(io.getMessage(), io.toString()));
+                }
+            }
+            default -> failure.printStackTrace(err);
+        }
+        return ExitCode.SOFTWARE;
+    }
+
+    private static String describe(FailedRange range) {
+        String outcome = range.outcome() == null
+                ? ""
+                : ", outcome " + range.outcome().name().toLowerCase(Locale.ROOT);
+        return "IDs " + IdInterval.ofHalfOpen(range.fromId(), range.toId()) + outcome;
+    }
+}

@@ -1,0 +1,81 @@
+package io.orthant.cli.command;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.OrthantClient;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "delete-users", description = "Remove users from every tag and from ALL.")
+public final class DeleteUsersCommand implements Callable<Integer> {
+    /** A tenth of the limit of one request. */
+    private static final int IDS_PER_REQUEST = 100_000;
+
+    @Parameters(paramLabel = "ID")
+    private List<String> arguments = new ArrayList<>();
+
+    @Option(names = "--file", paramLabel = "FILE", description = "A UTF-8 file with one ID per line.")
+    private @Nullable Path file;
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        if (arguments.isEmpty() && file == null) {
+            throw new IllegalArgumentException("pass user IDs or --file");
+        }
+        // A deletion cannot be undone, so all input is validated before the first request.
+        LongStream.Builder parsed = LongStream.builder();
+        arguments.forEach(argument -> parsed.add(parseUserId(argument, "argument")));
+        if (file != null) {
+            readUserIds(file, parsed);
+        }
+        long[] userIds = parsed.build().toArray();
+        try (OrthantClient client = connection.connect()) {
+            for (int start = 0; start < userIds.length; start += IDS_PER_REQUEST) {
+                client.deleteUsers(
+                        Arrays.copyOfRange(userIds, start, Math.min(userIds.length, start + IDS_PER_REQUEST)));
+            }
+        }
+        System.err.println("Deleted " + Terminal.formatNumber(userIds.length) + " user IDs");
+        return 0;
+    }
+
+    private static void readUserIds(Path file, LongConsumer userIds) throws IOException {
+        try (BufferedReader reader = Files.newBufferedReader(file)) {
+            long lineNumber = 1;
+            for (String line = reader.readLine(); line != null; line = reader.readLine(), lineNumber++) {
+                String text = line.replace("\uFEFF", "").strip();
+                if (!text.isEmpty()) {
+                    userIds.accept(parseUserId(text, file + " line " + lineNumber));
+                }
+            }
+        }
+    }
+
+    private static long parseUserId(String text, String location) {
+        String problem = location + ": " + TagNames.describe(text) + " is not a user ID from 0 to 2^63 - 1";
+        try {
+            long userId = Long.parseLong(text);
+            if (userId < 0) {
+                throw new IllegalArgumentException(problem);
+            }
+            return userId;
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(problem, e);
+        }
+    }
+}

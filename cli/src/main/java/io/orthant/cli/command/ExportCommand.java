@@ -1,0 +1,83 @@
+package io.orthant.cli.command;
+
+import io.orthant.client.Export;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ExportFormat;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write all matching user IDs, fetched in parallel from the replicas.")
+public final class ExportCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "EXPRESSION")
+    private String expression = "";
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FILE",
+            description = "Appears only when complete, readable only by you. Default: standard output.")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "text (one ID per line; the default) or roaring64.")
+    private ExportFormat format = ExportFormat.TEXT;
+
+    @Mixin
+    private QueryArguments query = new QueryArguments();
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        if (file == null && format != ExportFormat.TEXT && Terminal.isInteractive()) {
+            throw new IllegalArgumentException("roaring64 is binary: pass --output or redirect standard output");
+        }
+        try (OrthantClient client = connection.connect()) {
+            Export export = client.export(expression, query.toOptions());
+            if (file == null || file.toString().equals("-")) {
+                export.writeTo(Terminal.openOutput(), format);
+            } else if (Files.exists(file) && !Files.isRegularFile(file)) {
+                // A rename would replace the device or pipe.
+                try (OutputStream output = Files.newOutputStream(file)) {
+                    export.writeTo(output, format);
+                }
+            } else {
+                long idCount = writeAtomically(export, Files.exists(file) ? file.toRealPath() : file.toAbsolutePath());
+                System.err.println("Exported " + Terminal.formatNumber(idCount) + " IDs to " + file);
+            }
+        }
+        return 0;
+    }
+
+    private long writeAtomically(Export export, Path target) throws IOException {
+        Path directory = Objects.requireNonNull(target.getParent());
+        if (!Files.isDirectory(directory)) {
+            throw new NoSuchFileException(directory.toString());
+        }
+        Path temporaryFile = Files.createTempFile(directory, ".orthant-export-", ".partial");
+        temporaryFile.toFile().deleteOnExit(); // Also after an interrupt signal.
+        long idCount;
+        try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+            idCount = export.writeTo(Channels.newOutputStream(channel), format);
+            channel.force(false);
+        }
+        Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+        return idCount;
+    }
+}

@@ -1,0 +1,113 @@
+package io.orthant.cli.command;
+
+import io.orthant.cli.importing.BulkImport;
+import io.orthant.cli.importing.ImportSettings;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ImportFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        description = {
+            "Load CSV files, ID lists and Roaring bitmaps, gzipped or not. Safe to repeat.",
+            "A CSV file has a header with user_id, tag and optionally op. A bitmap or a zip entry goes into the tag"
+                    + " named like its file, unless you pass --tag."
+        })
+public final class ImportCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Files, directories, zip archives, or - for standard input.")
+    private List<Path> paths = List.of();
+
+    @Option(names = "--tag", paramLabel = "TAG", description = "Add all IDs to this tag.")
+    private @Nullable String tag;
+
+    @Option(
+            names = "--tag-prefix",
+            paramLabel = "PREFIX",
+            description = "Name each file's tag with this prefix and the file name.")
+    private String tagPrefix = "";
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, ids, roaring32, roaring64 or bundle. Default: detected.")
+    private @Nullable ImportFormat format;
+
+    @Option(names = "--replace", description = "Replace the tag's members instead of adding to them.")
+    private boolean replaces;
+
+    @Option(
+            names = "--parallelism",
+            paramLabel = "N",
+            description = "Requests in flight; 1 applies files in order. Default: ${DEFAULT-VALUE}.")
+    private int parallelism = 8;
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ImportSettings settings = new ImportSettings(format, tag, tagPrefix, replaces, parallelism);
+        boolean isInteractive = Terminal.isInteractive();
+        String lineStart = isInteractive ? "\r\u001B[K" : "";
+        long startNanos = System.nanoTime();
+        try (OrthantClient client = connection.connect()) {
+            BulkImport bulkImport = new BulkImport(
+                    client, settings, warning -> System.err.println(lineStart + "orthant: warning: " + warning));
+            try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+                long intervalMillis = isInteractive ? 200 : 5_000;
+                timer.scheduleAtFixedRate(
+                        () -> System.err.print(
+                                lineStart + describe(bulkImport.getProgress()) + (isInteractive ? "" : "\n")),
+                        intervalMillis,
+                        intervalMillis,
+                        TimeUnit.MILLISECONDS);
+                bulkImport.importPaths(paths);
+            } catch (RuntimeException e) {
+                if (bulkImport.getProgress().finishedSourceCount() > 0) {
+                    System.err.println(lineStart + "Stopped at " + describe(bulkImport.getProgress())
+                            + ". Repeating the import is safe.");
+                }
+                throw e;
+            } finally {
+                System.err.print(lineStart);
+            }
+            BulkImport.Progress result = bulkImport.getProgress();
+            System.out.printf(
+                    Locale.ROOT,
+                    "Imported %,d pairs from %,d %s in %.1f s%n",
+                    result.pairCount(),
+                    result.sourceCount(),
+                    result.sourceCount() == 1 ? "file" : "files",
+                    (System.nanoTime() - startNanos) / 1e9);
+        }
+        return 0;
+    }
+
+    private static String describe(BulkImport.Progress progress) {
+        String total =
+                progress.totalBytes() == 0 ? "" : String.format(Locale.ROOT, " of %,.1f", progress.totalBytes() / 1e6);
+        return String.format(
+                Locale.ROOT,
+                "%,.1f%s MB read, %,d of %,d files and %,d pairs durable",
+                progress.readBytes() / 1e6,
+                total,
+                progress.finishedSourceCount(),
+                progress.sourceCount(),
+                progress.pairCount());
+    }
+}

@@ -1,0 +1,32 @@
+package io.orthant.cli.command;
+
+import io.orthant.client.OrthantClient;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "save", description = "Store an audience as a tag, replacing its members, and print its size.")
+public final class SaveCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "TAG")
+    private String tag = "";
+
+    @Parameters(index = "1", paramLabel = "EXPRESSION")
+    private String expression = "";
+
+    @Option(names = "--allow-unknown-tags", description = "Read an unknown tag as empty instead of failing.")
+    private boolean allowUnknownTags;
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        try (OrthantClient client = connection.connect()) {
+            Terminal.printCount(client.saveTag(tag, expression, allowUnknownTags));
+        }
+        return 0;
+    }
+}

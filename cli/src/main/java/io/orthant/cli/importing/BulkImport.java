@@ -1,0 +1,208 @@
+package io.orthant.cli.importing;
+
+import io.orthant.client.BundleWriter;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.ImportFormat;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Uploads many sources in parallel. Small bitmaps share a request. The first failure ends the import. */
+public final class BulkImport {
+    /** Large enough that the cost per request vanishes, and small enough that parallel requests fit a node's heap. */
+    private static final int BUNDLE_BYTES = 8 << 20;
+
+    /** With the backoff, outlasts an election, or a restart of the node that received the request. */
+    private static final int MAX_ATTEMPTS = 6;
+
+    private static final Duration FIRST_BACKOFF = Duration.ofMillis(250);
+
+    /** How far an import is. Bytes are those of the sources as stored; pairs are durable. */
+    public record Progress(int finishedSourceCount, int sourceCount, long readBytes, long totalBytes, long pairCount) {}
+
+    private interface Upload {
+        long send() throws IOException;
+    }
+
+    private final OrthantClient client;
+    private final ImportSettings settings;
+    private final Consumer<String> warnings;
+    private final AtomicInteger nextSourceIndex = new AtomicInteger();
+    private final AtomicInteger finishedSourceCount = new AtomicInteger();
+    private final AtomicLong readBytes = new AtomicLong();
+    private final AtomicLong pairCount = new AtomicLong();
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private volatile List<Source> sources = List.of();
+    private volatile long totalBytes;
+
+    public BulkImport(OrthantClient client, ImportSettings settings, Consumer<String> warnings) {
+        this.client = client;
+        this.settings = settings;
+        this.warnings = warnings;
+    }
+
+    /** Imports files, directories and zip archives. Call it once. */
+    public void importPaths(List<Path> paths) throws IOException, InterruptedException {
+        try (SourceList list = new SourceList(warnings);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Path path : paths) {
+                list.add(path);
+            }
+            validate(list.getSources());
+            totalBytes = list.getSources().stream().mapToLong(Source::byteCount).sum();
+            sources = list.getSources();
+            Callable<Boolean> worker = this::uploadSources;
+            for (Future<Boolean> result :
+                    threads.invokeAll(Collections.nCopies(Math.min(settings.parallelism(), sources.size()), worker))) {
+                result.get();
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException unchecked ? unchecked : OrthantException.from(e);
+        }
+    }
+
+    /** Any thread may call this during the import. */
+    public Progress getProgress() {
+        return new Progress(finishedSourceCount.get(), sources.size(), readBytes.get(), totalBytes, pairCount.get());
+    }
+
+    private void validate(List<Source> found) {
+        if (found.isEmpty()) {
+            throw new IllegalArgumentException("found no files to import");
+        }
+        Map<String, Source> sourcesByTag = new HashMap<>();
+        for (Source source : found) {
+            Source other = sourcesByTag.put(Objects.requireNonNullElse(settings.tag(), source.getStem()), source);
+            if (other != null && settings.replaces()) {
+                throw new IllegalArgumentException("--replace needs one file per tag, but " + other.location() + " and "
+                        + source.location() + " have the same tag");
+            }
+        }
+    }
+
+    private boolean uploadSources() throws InterruptedException {
+        boolean isComplete = false;
+        try {
+            Bundle bundle = new Bundle();
+            for (int index = nextSourceIndex.getAndIncrement();
+                    index < sources.size() && !hasFailed.get();
+                    index = nextSourceIndex.getAndIncrement()) {
+                Source source = sources.get(index);
+                Bundle target = bundle;
+                sendWithRetries(source.location(), source.isRepeatable(), () -> uploadSource(source, target));
+                if (bundle.bytes.size() >= BUNDLE_BYTES) {
+                    bundle.upload();
+                    bundle = new Bundle();
+                }
+            }
+            bundle.upload();
+            isComplete = true;
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            hasFailed.compareAndSet(false, !isComplete);
+        }
+    }
+
+    /** Sends a source, or adds it to {@code bundle}. Returns the pairs that became durable. */
+    private long uploadSource(Source source, Bundle bundle) throws IOException {
+        AtomicLong sourceBytes = new AtomicLong();
+        try (BufferedInputStream content = source.openContent(byteCount -> {
+            sourceBytes.addAndGet(byteCount);
+            readBytes.addAndGet(byteCount);
+        })) {
+            ImportFormat format = settings.detectFormat(source, content);
+            String tag = settings.getTag(source, format);
+            boolean isBitmap = format == ImportFormat.ROARING32 || format == ImportFormat.ROARING64;
+            if (isBitmap && tag != null && !settings.replaces() && sources.size() > settings.parallelism()) {
+                content.mark(BUNDLE_BYTES);
+                byte[] bitmap = content.readNBytes(BUNDLE_BYTES);
+                if (bitmap.length < BUNDLE_BYTES) {
+                    bundle.add(source, tag, format, bitmap);
+                    return 0;
+                }
+                content.reset();
+            }
+            long sourcePairCount = client.importData(format, tag, settings.replaces(), content);
+            finishedSourceCount.incrementAndGet();
+            return sourcePairCount;
+        } catch (OrthantException e) {
+            readBytes.addAndGet(-sourceBytes.get());
+            throw e;
+        }
+    }
+
+    private void sendWithRetries(String location, boolean isRepeatable, Upload upload) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                pairCount.addAndGet(upload.send());
+                return;
+            } catch (IOException | UncheckedIOException e) {
+                Throwable cause = e instanceof UncheckedIOException ? e.getCause() : e;
+                throw new IllegalArgumentException("cannot read " + location + ": " + cause, e);
+            } catch (OrthantException e) {
+                if (!e.getCode().isRetryable() || !isRepeatable || attempt == MAX_ATTEMPTS) {
+                    throw new OrthantException(e.getCode(), location + ": " + e.getDetail(), e.getFailedRanges(), e);
+                }
+                if (e.getCode() == ErrorCode.OVERLOADED) {
+                    // Backpressure is not a failure, so it never uses up the last attempt.
+                    attempt = Math.min(attempt, MAX_ATTEMPTS / 2);
+                } else {
+                    warnings.accept("retrying " + location + " after " + e.getMessage());
+                }
+                Thread.sleep(FIRST_BACKOFF.multipliedBy(1L << (attempt - 1)));
+            }
+        }
+    }
+
+    /** Bitmaps that wait to be sent in one request. */
+    private final class Bundle {
+        final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        private final BundleWriter writer = new BundleWriter(bytes);
+        private final List<Source> members = new ArrayList<>();
+
+        Bundle() throws IOException {}
+
+        void add(Source source, String tag, ImportFormat format, byte[] bitmap) throws IOException {
+            if (format == ImportFormat.ROARING32) {
+                writer.writeRoaring32(tag, bitmap);
+            } else {
+                writer.writeRoaring64(tag, bitmap);
+            }
+            members.add(source);
+        }
+
+        void upload() throws IOException, InterruptedException {
+            if (!members.isEmpty()) {
+                writer.finish();
+                byte[] body = bytes.toByteArray();
+                String location =
+                        members.size() + " files from " + members.getFirst().location() + " to "
+                                + members.getLast().location();
+                sendWithRetries(location, true, () -> client.importData(ImportFormat.BUNDLE, null, false, body));
+                finishedSourceCount.addAndGet(members.size());
+            }
+        }
+    }
+}

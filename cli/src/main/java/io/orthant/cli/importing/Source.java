@@ -1,0 +1,56 @@
+package io.orthant.cli.importing;
+
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.LongConsumer;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * One input: a file, a zip entry or a pipe.
+ *
+ * @param location names the input in messages
+ * @param byteCount the bytes that {@code opener} delivers; 0 for a pipe
+ * @param isRepeatable false for a pipe, which can be read only once
+ */
+record Source(
+        String location, String fileName, long byteCount, boolean isZipEntry, boolean isRepeatable, Opener opener) {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** Opens the stored bytes. */
+    interface Opener {
+        InputStream open() throws IOException;
+    }
+
+    /** Opens the content, decompressed if it is gzipped, and reports the stored bytes as they are read. */
+    BufferedInputStream openContent(LongConsumer progress) throws IOException {
+        BufferedInputStream stored = new BufferedInputStream(new FilterInputStream(opener.open()) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                int readCount = in.read(buffer, offset, length);
+                progress.accept(Math.max(0, readCount));
+                return readCount;
+            }
+
+            @Override
+            public int available() {
+                // A channel's stream throws here for a pipe. GZIPInputStream needs a positive value to read on.
+                return 1;
+            }
+        });
+        stored.mark(2);
+        boolean isGzip = (stored.read() | stored.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
+        stored.reset();
+        return isGzip ? new BufferedInputStream(new GZIPInputStream(stored, BUFFER_BYTES)) : stored;
+    }
+
+    /** Returns the file name without {@code .gz} and a known extension. Other dots belong to the tag. */
+    String getStem() {
+        return fileName.replaceFirst("(?i)(\\.(txt|csv|tsv|ids|bin|roaring|roaring32|roaring64|rb))?(\\.gz)?$", "");
+    }
+
+    boolean hasTableExtension() {
+        return fileName.matches("(?is).*\\.(csv|tsv)(\\.gz)?");
+    }
+}

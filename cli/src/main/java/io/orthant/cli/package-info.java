@@ -1,0 +1,2 @@
+/** The entry point of the {@code orthant} command. */
+package io.orthant.cli;
