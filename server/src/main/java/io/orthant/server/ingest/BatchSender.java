@@ -1,7 +1,6 @@
 package io.orthant.server.ingest;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Writes batches with a few in flight, and blocks while the cluster pushes back. Batches in flight may apply in any order,
  * so they overlap only if they commute: all add, or all remove. One thread at a time may call it.
  */
-public final class BatchSender {
+final class BatchSender {
     /** Hides the two fsync rounds of a batch behind the transfer and application of the others. */
     private static final int MAX_IN_FLIGHT_COUNT = 4;
 
@@ -35,15 +34,10 @@ public final class BatchSender {
     private long durableCount;
     private @Nullable String durablePosition;
 
-    public BatchSender(WriteCoordinator writes, EventLoop loop, Duration timeout) {
+    BatchSender(WriteCoordinator writes, EventLoop loop, Duration timeout) {
         this.writes = writes;
         this.loop = loop;
         this.options = WriteOptions.withTimeout(timeout);
-    }
-
-    /** Sends a batch that only adds. */
-    public void sendAdditions(UpdateBatch updates) {
-        sendBatch(new ImportBatch(updates, updates.getPairCount(), true, false, ""), IdInterval.ALL);
     }
 
     void sendBatch(ImportBatch batch, IdInterval interval) {
@@ -60,7 +54,7 @@ public final class BatchSender {
     }
 
     /** Waits until every batch is durable, and returns the number of pairs in all of them. */
-    public long awaitBatches() {
+    long awaitBatches() {
         while (!pendingBatches.isEmpty()) {
             awaitOldestBatch();
         }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Finds the ID intervals in which batches concentrate their bytes, so that a few distant IDs do not widen them. */
-final class DenseRegions {
+public final class DenseRegions {
     /** About one range. */
     private static final int BUCKET_BITS = 20;
 
@@ -41,7 +41,7 @@ final class DenseRegions {
 
     private final Map<Long, Region> buckets = new HashMap<>();
 
-    void addBatch(UpdateBatch batch) {
+    public void addBatch(UpdateBatch batch) {
         long key = -1;
         Region bucket = null;
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
@@ -65,7 +65,7 @@ final class DenseRegions {
     }
 
     /** Lets placement cut and spread the ranges of each region, waits for that, and forgets the batches. */
-    void announceRegions(ClusterAdmin admin) {
+    public void announceRegions(ClusterAdmin admin) {
         List<Region> regions = new ArrayList<>();
         for (Region bucket : new TreeMap<>(buckets).values()) {
             if (bucket.byteCount < MIN_BUCKET_BYTES) {

@@ -107,7 +107,7 @@ final class WriteDispatcher {
             callback.accept(WriteResult.ofRejection(write.interval(), Cause.UNAVAILABLE));
             return;
         }
-        WriteRequest request = new WriteRequest(write, hopCount, deadlineNanos, callback);
+        WriteRequest request = new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, callback);
         WritePart whole = request.addPart(write.interval(), write.operation(), false);
         scheduleCheck(request);
         long[] spanFirstIds = hopCount == 0 && whole.getByteCount() <= WriteBudget.BULK_BYTES
@@ -128,7 +128,9 @@ final class WriteDispatcher {
             failPart(part, part.cause);
             return;
         }
-        String relayNodeId = part.spanIndex == WritePart.NO_SPAN ? null : relays.selectRelay(part.spanIndex);
+        String relayNodeId = part.spanIndex != WritePart.NO_SPAN && canRelay(part.request)
+                ? relays.selectRelay(part.spanIndex)
+                : null;
         if (relayNodeId != null) {
             sendPart(part, relayNodeId, true);
             return;
@@ -160,10 +162,12 @@ final class WriteDispatcher {
         }
     }
 
+    private boolean canRelay(WriteRequest request) {
+        return request.hopCount < MAX_HOP_COUNT && request.relayDeadlineNanos - loop.getNanoTime() > 0;
+    }
+
     private @Nullable String findRelayingFollower(WritePart part, LeaderLocator.Search search) {
-        String nodeId = part.allowsFollowerRelay && part.request.hopCount < MAX_HOP_COUNT
-                ? search.findFollowerWithLeader()
-                : null;
+        String nodeId = part.allowsFollowerRelay && canRelay(part.request) ? search.findFollowerWithLeader() : null;
         return environment.nodeId().equals(nodeId) ? null : nodeId;
     }
 
@@ -212,8 +216,8 @@ final class WriteDispatcher {
         part.cause = Cause.TIMEOUT;
         unansweredAttempts.put(attempt.id(), attempt);
         request.attemptIds.add(attempt.id());
-        // A relay gives up early enough for its precise result to arrive before the deadline.
-        Relay relay = isRelayed ? new Relay(request.hopCount + 1, (request.deadlineNanos - now) / 10 * 9) : null;
+
+        Relay relay = isRelayed ? new Relay(request.hopCount + 1, request.relayDeadlineNanos - now) : null;
         sender.sendProposal(nodeId, new Proposal(attempt.id(), part.toWrite(), relay));
     }
 
@@ -280,8 +284,6 @@ final class WriteDispatcher {
     private void handleRelayResult(WritePart part, boolean isCurrent, WriteResult result) {
         if (result.failures().isEmpty()) {
             acknowledgePart(part, result.count());
-        } else if (result.hasCause(Cause.STALE_SEQUENCE)) {
-            failPart(part, Cause.STALE_SEQUENCE);
         } else if (!isCurrent) {
             part.hasUnknownOutcome |=
                     result.hasAcknowledgedPart() || result.failures().stream().anyMatch(Failure::mayApply);

@@ -23,6 +23,10 @@ final class WriteRequest {
     final int hopCount;
 
     final long deadlineNanos;
+
+    /** When relays give up: early enough for their precise results to arrive before the deadline. */
+    final long relayDeadlineNanos;
+
     final List<Long> attemptIds = new ArrayList<>();
     EventLoop.@Nullable Timer checkTimer;
 
@@ -32,11 +36,12 @@ final class WriteRequest {
     private long count;
     private boolean hasAcknowledgedPart;
 
-    WriteRequest(Write write, int hopCount, long deadlineNanos, Consumer<WriteResult> callback) {
+    WriteRequest(Write write, int hopCount, long startNanos, long deadlineNanos, Consumer<WriteResult> callback) {
         this.producerId = write.producerId();
         this.sequence = write.sequence();
         this.hopCount = hopCount;
         this.deadlineNanos = deadlineNanos;
+        this.relayDeadlineNanos = deadlineNanos - (deadlineNanos - startNanos) / 10;
         this.callback = callback;
     }
 

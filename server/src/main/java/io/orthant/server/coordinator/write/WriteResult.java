@@ -35,7 +35,7 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         return new WriteResult(0, false, List.of(new Failure(interval, cause, false)));
     }
 
-    boolean hasCause(Cause cause) {
+    private boolean hasCause(Cause cause) {
         return failures.stream().anyMatch(failure -> failure.cause() == cause);
     }
 
@@ -48,7 +48,8 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
 
     /** Returns the API error of a result that has failures. */
     OrthantException toException(WriteOptions options) {
-        if (hasCause(Cause.STALE_SEQUENCE)) {
+        // Only if nothing else failed: a consumer that replays a log relies on all other parts being durable.
+        if (failures.stream().allMatch(failure -> failure.cause() == Cause.STALE_SEQUENCE)) {
             return new OrthantException(
                     ErrorCode.CONFLICT,
                     "sequence " + options.sequence() + " of producer_id "

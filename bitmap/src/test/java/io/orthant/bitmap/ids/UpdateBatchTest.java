@@ -1,0 +1,105 @@
+package io.orthant.bitmap.ids;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class UpdateBatchTest {
+    private static final long[] BOUNDS = {1L << 16, 2L << 16, 10L << 16, 1L << 32, 1L << 40, 1L << 62};
+
+    private record Update(Kind kind, String tag, IdSet ids) {}
+
+    @Property(tries = 60)
+    void partitionGivesEachPartItsShareInOrder(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Update> updates = new ArrayList<>();
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        for (int index = 0; index < 8; index++) {
+            Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+            long[] ids = kind == Kind.CLEAR || kind == Kind.DROP || random.nextInt(4) == 0
+                    ? new long[0]
+                    : RandomIds.generateIds(random);
+            String tag = "é".repeat(random.nextInt(1, 128));
+            updates.add(new Update(kind, tag, IdSet.of(ids)));
+            builder.append(kind, tag, ids, ids.length);
+        }
+        UpdateBatch batch = UpdateBatch.wrap(builder.build().getBytes());
+        long[] firstIds = LongStream.concat(
+                        LongStream.of(0), Arrays.stream(BOUNDS).filter(_ -> random.nextBoolean()))
+                .toArray();
+
+        UpdateBatch[] parts = batch.partition(firstIds);
+
+        assertThat(decodeUpdates(batch)).isEqualTo(updates);
+        for (int index = 0; index < parts.length && parts.length > 1; index++) {
+            IdInterval interval =
+                    IdInterval.ofHalfOpen(firstIds[index], index + 1 < parts.length ? firstIds[index + 1] : null);
+            List<Update> expected = new ArrayList<>();
+            for (Update update : updates) {
+                IdSet share = update.ids().slice(interval);
+                boolean createsTag = update.kind() == Kind.ADD && update.ids().isEmpty() && index == 0;
+                if (!share.isEmpty() || createsTag || update.kind() == Kind.CLEAR || update.kind() == Kind.DROP) {
+                    expected.add(new Update(update.kind(), update.tag(), share));
+                }
+            }
+            if (expected.isEmpty()) {
+                assertThat(parts[index]).isNull();
+            } else {
+                parts[index].checkStructure(interval);
+                assertThat(decodeUpdates(parts[index])).isEqualTo(expected);
+                assertThat(parts[index].getPairCount())
+                        .isEqualTo(expected.stream()
+                                .mapToLong(update -> update.ids().getCardinality())
+                                .sum());
+            }
+        }
+    }
+
+    @Test
+    void sortsAndDeduplicatesIds() {
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(Kind.ADD, "a", new long[] {70_000, 3, 3, 1, 99}, 4)
+                .build();
+
+        assertThat(decodeUpdates(batch)).containsExactly(new Update(Kind.ADD, "a", IdSet.of(1, 3, 70_000)));
+        assertThat(batch.getPairCount()).isEqualTo(3);
+    }
+
+    @Test
+    void structureCheckFindsForeignIdsAndTruncation() {
+        byte[] bytes = new UpdateBatch.Builder()
+                .append(Kind.ADD, "tag", IdSet.of(1, 70_000))
+                .build()
+                .getBytes();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> UpdateBatch.wrap(bytes).checkStructure(new IdInterval(0, 65_535)));
+        for (int length = 10; length < bytes.length; length++) {
+            byte[] truncated = Arrays.copyOf(bytes, length);
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> UpdateBatch.wrap(truncated).checkStructure(IdInterval.ALL));
+        }
+    }
+
+    private static List<Update> decodeUpdates(UpdateBatch batch) {
+        List<Update> updates = new ArrayList<>();
+        for (UpdateBatch.Cursor cursor = batch.openCursor(); cursor.next(); ) {
+            IdSet.Builder ids = new IdSet.Builder();
+            for (IdSet.Cursor chunks = cursor.getIds(); chunks.next(); ) {
+                ids.addChunk(chunks);
+            }
+            updates.add(new Update(cursor.getKind(), cursor.getTag(), ids.build()));
+        }
+        return updates;
+    }
+}

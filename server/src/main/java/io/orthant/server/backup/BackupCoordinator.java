@@ -1,0 +1,291 @@
+package io.orthant.server.backup;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagsResponse;
+import io.orthant.server.backup.BackupMessages.RestoreTask;
+import io.orthant.server.backup.BackupMessages.State;
+import io.orthant.server.backup.BackupMessages.Task;
+import io.orthant.server.backup.BackupMessages.TaskStatus;
+import io.orthant.server.backup.BackupMessages.VerifyTask;
+import io.orthant.server.backup.BackupMessages.WriteTask;
+import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates, verifies and restores backups. These methods block until they are done, and throw {@link OrthantException}. Any
+ * thread but the event loop may call them.
+ */
+public final class BackupCoordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
+
+    /** The metadata key of an unfinished restore. Its value is the backup's ID and the prefix of the restore's producers. */
+    private static final String RESTORE_KEY = "restore";
+
+    /** Enough for several node failures during one operation. */
+    private static final int MAX_ROUND_COUNT = 5;
+
+    /** For each read and metadata change; long enough to outlast an election on a loaded cluster. */
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int TAG_PAGE_SIZE = 4096;
+
+    /** @param interval what remains to be done if the task is interrupted */
+    private record Assignment(String nodeId, IdInterval interval, Task task) {}
+
+    private final Environment environment;
+    private final ClusterView view;
+    private final ClusterAdmin admin;
+    private final QueryCoordinator queries;
+    private final @Nullable Path root;
+    private final TaskClient tasks;
+    private final BackupWorker worker;
+
+    /** @param backupDirectory the only directory that is accessed; null disables backups */
+    public BackupCoordinator(
+            Environment environment,
+            Transport transport,
+            ClusterView view,
+            ClusterAdmin admin,
+            QueryCoordinator queries,
+            WriteCoordinator writes,
+            @Nullable Path backupDirectory) {
+        this.environment = environment;
+        this.view = view;
+        this.admin = admin;
+        this.queries = queries;
+        this.root = backupDirectory;
+        tasks = new TaskClient(environment, transport);
+        worker = new BackupWorker(environment, transport, queries, writes, admin, backupDirectory);
+    }
+
+    /** Registers the message handlers. Only the event loop may call it. */
+    public void start() {
+        tasks.start();
+        worker.start();
+    }
+
+    /** Writes one version of each range that includes every write acknowledged before this call. */
+    public BackupSummary createBackup(String name) {
+        BackupDirectory directory = new BackupDirectory(root, name);
+        return translateFailures(name, ErrorCode.INTERNAL, () -> {
+            String createdAt = Instant.ofEpochMilli(environment.loop().getWallClockMillis())
+                    .truncatedTo(ChronoUnit.SECONDS)
+                    .toString();
+            directory.createDirectory();
+            try {
+                List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval));
+                Manifest manifest =
+                        new Manifest(Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, files);
+                manifest.checkTiling();
+                for (FileEntry file : files) {
+                    // Also proves that each node wrote to the directory that this node sees.
+                    if (directory.getFileSize(file.name()) != file.byteCount()) {
+                        throw new IOException("file " + file.name() + " does not have " + file.byteCount() + " bytes");
+                    }
+                }
+                directory.writeManifest(manifest);
+                return manifest.summarize(name);
+            } catch (IOException | RuntimeException e) {
+                deleteFailedBackup(name, directory);
+                throw e;
+            }
+        });
+    }
+
+    /** Checks the manifest, and the checksum and content of every file. */
+    public BackupSummary verifyBackup(String name) {
+        BackupDirectory directory = new BackupDirectory(root, name);
+        return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
+            Manifest manifest = directory.readManifest();
+            processFiles(name, manifest, VerifyTask::new);
+            return manifest.summarize(name);
+        });
+    }
+
+    /**
+     * Verifies a backup, loads it into this cluster, which must be empty, and compares the cluster's counts with the
+     * manifest. Repeating an interrupted restore resumes it.
+     */
+    public BackupSummary restoreBackup(String name) {
+        BackupDirectory directory = new BackupDirectory(root, name);
+        return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
+            Manifest manifest = directory.readManifest();
+            String unfinishedId = view.getMetadata().getOrDefault(RESTORE_KEY, "");
+            boolean isResumed = unfinishedId.startsWith(manifest.backupId() + "/");
+            if (!isResumed) {
+                checkClusterIsEmpty();
+            }
+            processFiles(name, manifest, VerifyTask::new);
+            String restoreId = isResumed ? unfinishedId : manifest.backupId() + "/" + UUID.randomUUID();
+            admin.putMetadata(RESTORE_KEY, restoreId, STEP_TIMEOUT).join();
+            processFiles(name, manifest, file -> new RestoreTask(file, restoreId + "/" + file.fromId()));
+            ContentCounts restored = countContent();
+            admin.putMetadata(RESTORE_KEY, null, STEP_TIMEOUT).join();
+            if (!restored.equals(manifest.sumCounts())) {
+                throw new OrthantException(
+                        ErrorCode.CONFLICT,
+                        "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
+                                + manifest.sumCounts() + "; stop all writers and restore into a new cluster");
+            }
+            return manifest.summarize(name);
+        });
+    }
+
+    private List<Assignment> assignWrites(IdInterval interval) {
+        return queries.pinRanges(getReadOptions(interval)).join().stream()
+                .map(pin -> new Assignment(pin.nodeId(), pin.interval(), new WriteTask(pin)))
+                .toList();
+    }
+
+    /** Spreads one task per file over the running nodes, avoiding those whose tasks were interrupted. */
+    private void processFiles(String name, Manifest manifest, Function<FileEntry, Task> createTask) throws IOException {
+        AtomicInteger nextNodeIndex = new AtomicInteger();
+        runRounds(name, (interval, failedNodeIds) -> {
+            List<String> nodeIds = view.getNodes().stream()
+                    .filter(node -> node.state().isRunning() && !failedNodeIds.contains(node.nodeId()))
+                    .map(NodeInfo::nodeId)
+                    .toList();
+            List<Assignment> assignments = new ArrayList<>();
+            for (FileEntry file : manifest.files()) {
+                if (interval.contains(file.fromId())) {
+                    String nodeId = nodeIds.isEmpty()
+                            ? environment.nodeId()
+                            : nodeIds.get(nextNodeIndex.getAndIncrement() % nodeIds.size());
+                    assignments.add(new Assignment(nodeId, file.toInterval(), createTask.apply(file)));
+                }
+            }
+            return assignments;
+        });
+    }
+
+    /** Runs tasks until their files cover the ID space; each round assigns what the previous one left undone. */
+    private List<FileEntry> runRounds(String name, BiFunction<IdInterval, Set<String>, List<Assignment>> assignTasks)
+            throws IOException {
+        List<FileEntry> files = new ArrayList<>();
+        Set<String> failedNodeIds = new HashSet<>();
+        List<IdInterval> remaining = List.of(IdInterval.ALL);
+        for (int round = 1; !remaining.isEmpty(); round++) {
+            Map<Assignment, CompletableFuture<TaskStatus>> results = new LinkedHashMap<>();
+            try {
+                for (IdInterval interval : remaining) {
+                    for (Assignment assignment : assignTasks.apply(interval, failedNodeIds)) {
+                        results.put(assignment, tasks.runTask(assignment.nodeId(), name, assignment.task()));
+                    }
+                }
+                remaining = new ArrayList<>();
+                for (Map.Entry<Assignment, CompletableFuture<TaskStatus>> result : results.entrySet()) {
+                    Assignment assignment = result.getKey();
+                    TaskStatus status = result.getValue().join();
+                    String error = "node " + assignment.nodeId() + ": " + status.error();
+                    if (status.state() == State.DONE) {
+                        files.add(Objects.requireNonNull(status.file()));
+                    } else if (status.state() == State.FAILED) {
+                        throw new IOException(error);
+                    } else if (round == MAX_ROUND_COUNT) {
+                        throw new OrthantException(
+                                ErrorCode.TIMEOUT,
+                                "backup " + name + ": " + round + " attempts on IDs " + assignment.interval()
+                                        + " were interrupted, the last on " + error);
+                    } else {
+                        failedNodeIds.add(assignment.nodeId());
+                        remaining.add(assignment.interval());
+                    }
+                }
+            } finally {
+                results.values().forEach(result -> result.cancel(false));
+            }
+        }
+        files.sort(Comparator.comparingLong(FileEntry::fromId));
+        return files;
+    }
+
+    private void checkClusterIsEmpty() {
+        ReadOptions options = getReadOptions(IdInterval.ALL);
+        long userCount = queries.count("ALL", options).join().count();
+        if (userCount > 0
+                || !queries.listTags("", null, 1, options).join().tags().isEmpty()) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "a restore needs an empty cluster, and this one has "
+                            + (userCount > 0 ? userCount + " known users" : "tags") + "; nothing was changed");
+        }
+    }
+
+    private ContentCounts countContent() {
+        ReadOptions options = getReadOptions(IdInterval.ALL);
+        ContentCounts counts =
+                new ContentCounts(queries.count("ALL", options).join().count(), 0, 0);
+        String fromTag = null;
+        do {
+            TagsResponse page =
+                    queries.listTags("", fromTag, TAG_PAGE_SIZE, options).join();
+            for (TagCount tag : page.tags()) {
+                counts = counts.plus(ContentCounts.ofTag(tag.tag(), tag.count()));
+            }
+            fromTag = page.nextTag();
+        } while (fromTag != null);
+        return counts;
+    }
+
+    private static ReadOptions getReadOptions(IdInterval interval) {
+        return new ReadOptions(interval, true, (int) STEP_TIMEOUT.toMillis());
+    }
+
+    private static void deleteFailedBackup(String name, BackupDirectory directory) {
+        try {
+            directory.deleteDirectory();
+        } catch (IOException e) {
+            LOGGER.warn("Could not delete the incomplete backup {}", name, e);
+        }
+    }
+
+    private interface BackupOperation {
+        BackupSummary execute() throws IOException;
+    }
+
+    /** @param fileErrorCode the code for a file that cannot be written, or is missing or damaged */
+    private static BackupSummary translateFailures(String name, ErrorCode fileErrorCode, BackupOperation operation) {
+        try {
+            return operation.execute();
+        } catch (CompletionException e) {
+            throw OrthantException.from(e);
+        } catch (IOException e) {
+            throw new OrthantException(
+                    fileErrorCode,
+                    "backup " + name + ": " + (e.getClass() == IOException.class ? e.getMessage() : e.toString()),
+                    e);
+        }
+    }
+}

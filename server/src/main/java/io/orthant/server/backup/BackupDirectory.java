@@ -1,0 +1,140 @@
+package io.orthant.server.backup;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The directory of one backup. Names are single path elements and links are not followed, so no access leaves it. */
+final class BackupDirectory {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
+    private static final String MANIFEST = "manifest.json";
+
+    /** About 200,000 ranges. */
+    private static final int MAX_MANIFEST_BYTES = 64 << 20;
+
+    private final Path path;
+
+    /** @param root the node's configured backup directory */
+    BackupDirectory(@Nullable Path root, String name) {
+        if (root == null) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "no backup directory is configured; start every node with --backup-dir");
+        }
+        if (!NAME.matcher(name).matches()) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST,
+                    "name " + TagNames.describe(name) + " must have 1 to 100 ASCII letters, digits, '.', '_' or '-',"
+                            + " and start with a letter or digit");
+        }
+        path = root.resolve(name);
+    }
+
+    /** Creates the directory, readable only by this user since it will hold personal data. */
+    void createDirectory() throws IOException {
+        Path root = Objects.requireNonNull(path.toAbsolutePath().getParent());
+        Files.createDirectories(root);
+        try {
+            Files.createDirectory(
+                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        } catch (FileAlreadyExistsException e) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "backup " + path.getFileName() + " already exists"
+                            + (Files.exists(path.resolve(MANIFEST)) ? "" : ", in progress or incomplete")
+                            + "; choose another name",
+                    e);
+        }
+        syncDirectory(root);
+    }
+
+    FileChannel createFile(String fileName) throws IOException {
+        return FileChannel.open(resolveFile(fileName), CREATE_NEW, WRITE);
+    }
+
+    InputStream openFile(String fileName) throws IOException {
+        return Files.newInputStream(resolveFile(fileName), NOFOLLOW_LINKS);
+    }
+
+    long getFileSize(String fileName) throws IOException {
+        return Files.size(resolveFile(fileName));
+    }
+
+    Manifest readManifest() throws IOException {
+        if (!Files.exists(path.resolve(MANIFEST))) {
+            throw new OrthantException(
+                    ErrorCode.NOT_FOUND,
+                    "backup " + path.getFileName()
+                            + (Files.exists(path) ? " is incomplete: it has no " + MANIFEST : " does not exist"));
+        }
+        try (InputStream input = openFile(MANIFEST)) {
+            return Manifest.parse(input.readNBytes(MAX_MANIFEST_BYTES));
+        }
+    }
+
+    /** Deletes the files of abandoned attempts, then publishes the manifest atomically and durably. */
+    void writeManifest(Manifest manifest) throws IOException {
+        deleteFilesExcept(
+                manifest.files().stream().map(Manifest.FileEntry::name).collect(Collectors.toSet()));
+        String temporaryName = MANIFEST + ".tmp";
+        try (FileChannel channel = createFile(temporaryName)) {
+            Channels.newOutputStream(channel).write(manifest.toJson());
+            channel.force(true);
+        }
+        syncDirectory(path);
+        Files.move(path.resolve(temporaryName), path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(path);
+    }
+
+    /** Removes a directory that {@link #createDirectory()} made for a backup that then failed. */
+    void deleteDirectory() throws IOException {
+        deleteFilesExcept(Set.of());
+        Files.delete(path);
+    }
+
+    private void deleteFilesExcept(Set<String> keptNames) throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            for (Path file : files.toList()) {
+                if (!keptNames.contains(file.getFileName().toString())) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+    }
+
+    private Path resolveFile(String fileName) throws IOException {
+        if (!NAME.matcher(fileName).matches()) {
+            throw new IOException("invalid file name " + TagNames.describe(fileName));
+        }
+        if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
+            throw new IOException(
+                    path + " is not a directory; --backup-dir must name the same shared directory on every node");
+        }
+        return path.resolve(fileName);
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.orthant.server.backup;
+
+import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.coordinator.read.PinnedRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the coordinator of a backup or restore and the nodes that do the work. */
+public final class BackupMessages {
+    public static final List<Class<? extends Record>> TYPES = List.of(TaskRequest.class, TaskStatus.class);
+
+    private BackupMessages() {}
+
+    /** Starts a task, or asks for its status. A node abandons a task that is no longer asked for. */
+    public record TaskRequest(long taskId, String backupName, Task task) {}
+
+    /** The work on one file. */
+    public sealed interface Task {}
+
+    /** Writes the version that a fresh read has pinned on the receiving node. */
+    public record WriteTask(PinnedRange pin) implements Task {}
+
+    public record VerifyTask(FileEntry file) implements Task {}
+
+    /** @param producerId the same for every attempt on this file, which fences an earlier attempt that still runs */
+    public record RestoreTask(FileEntry file, String producerId) implements Task {}
+
+    /** The state of a task. */
+    public enum State {
+        RUNNING,
+        DONE,
+        /** Another attempt may succeed. */
+        INTERRUPTED,
+        FAILED
+    }
+
+    /** @param file the file that a task in state {@code DONE} has processed */
+    public record TaskStatus(
+            long taskId, State state, @Nullable FileEntry file, String error) {}
+}

@@ -1,0 +1,10 @@
+package io.orthant.server.backup;
+
+/**
+ * The response to a backup, a verification or a restore.
+ *
+ * @param createdAt ISO 8601, in UTC
+ * @param userCount the known users
+ */
+public record BackupSummary(
+        String name, String createdAt, int fileCount, long byteCount, long userCount, long pairCount) {}

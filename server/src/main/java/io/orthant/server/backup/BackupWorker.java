@@ -1,0 +1,223 @@
+package io.orthant.server.backup;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.backup.BackupMessages.RestoreTask;
+import io.orthant.server.backup.BackupMessages.State;
+import io.orthant.server.backup.BackupMessages.TaskRequest;
+import io.orthant.server.backup.BackupMessages.TaskStatus;
+import io.orthant.server.backup.BackupMessages.VerifyTask;
+import io.orthant.server.backup.BackupMessages.WriteTask;
+import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.ingest.DenseRegions;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's share of a backup, verification or restore. */
+final class BackupWorker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupWorker.class);
+
+    /** Its own threads, so that a stalled network file system cannot hold up checkpoints; few, to leave cores to counts. */
+    private static final int THREAD_COUNT = 2;
+
+    /** Far above the ranges that one node leads. */
+    private static final int MAX_TASK_COUNT = 16_384;
+
+    /** A restore runs at the speed of compaction, which may push back for long. */
+    private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
+
+    private final Environment environment;
+    private final Transport transport;
+    private final QueryCoordinator queries;
+    private final WriteCoordinator writes;
+    private final ClusterAdmin admin;
+    private final @Nullable Path root;
+    private final ThreadPoolExecutor threads;
+
+    /** Owned by the event loop. */
+    private final Map<Long, Execution> executions = new HashMap<>();
+
+    private static final class Execution {
+        private TaskStatus status;
+        private long requestedNanos;
+        private volatile boolean isAbandoned;
+
+        Execution(long taskId) {
+            status = new TaskStatus(taskId, State.RUNNING, null, "");
+        }
+
+        void checkNotAbandoned() {
+            if (isAbandoned) {
+                throw new CancellationException("the coordinator no longer asks for this task");
+            }
+        }
+    }
+
+    BackupWorker(
+            Environment environment,
+            Transport transport,
+            QueryCoordinator queries,
+            WriteCoordinator writes,
+            ClusterAdmin admin,
+            @Nullable Path root) {
+        this.environment = environment;
+        this.transport = transport;
+        this.queries = queries;
+        this.writes = writes;
+        this.admin = admin;
+        this.root = root;
+        threads = new ThreadPoolExecutor(
+                THREAD_COUNT,
+                THREAD_COUNT,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("backup-", 0).daemon().factory());
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    void start() {
+        transport.register(TaskRequest.class, this::handleRequest);
+    }
+
+    private void handleRequest(String nodeId, TaskRequest request) {
+        Execution execution = executions.get(request.taskId());
+        if (execution == null) {
+            if (executions.size() + threads.getQueue().size() >= MAX_TASK_COUNT) {
+                return;
+            }
+            execution = startExecution(nodeId, request);
+        }
+        execution.requestedNanos = environment.loop().getNanoTime();
+        transport.send(nodeId, Transport.Lane.BULK, execution.status);
+    }
+
+    private Execution startExecution(String nodeId, TaskRequest request) {
+        Execution execution = new Execution(request.taskId());
+        executions.put(request.taskId(), execution);
+        scheduleExpiry(execution);
+        RangeVersion version =
+                request.task() instanceof WriteTask write ? queries.findPinnedVersion(write.pin()) : null;
+        threads.execute(() -> {
+            TaskStatus status = runTask(request, version, execution);
+            environment.loop().execute(() -> {
+                execution.status = status;
+                transport.send(nodeId, Transport.Lane.BULK, status);
+            });
+        });
+        return execution;
+    }
+
+    private void scheduleExpiry(Execution execution) {
+        environment.loop().schedule(TaskClient.SILENCE_NANOS, () -> {
+            if (environment.loop().getNanoTime() - execution.requestedNanos < TaskClient.SILENCE_NANOS) {
+                scheduleExpiry(execution);
+            } else {
+                execution.isAbandoned = true;
+                executions.remove(execution.status.taskId());
+            }
+        });
+    }
+
+    private TaskStatus runTask(TaskRequest request, @Nullable RangeVersion version, Execution execution) {
+        long taskId = request.taskId();
+        try {
+            execution.checkNotAbandoned();
+            BackupDirectory directory = new BackupDirectory(root, request.backupName());
+            FileEntry file = switch (request.task()) {
+                case WriteTask task -> writeFile(directory, task.pin().interval(), version, execution);
+                case VerifyTask task -> {
+                    RangeFile.readFile(directory, task.file(), _ -> execution.checkNotAbandoned());
+                    yield task.file();
+                }
+                case RestoreTask task -> restoreFile(directory, task, execution);
+            };
+            return new TaskStatus(taskId, State.DONE, file, "");
+        } catch (CancellationException e) {
+            return new TaskStatus(taskId, State.INTERRUPTED, null, String.valueOf(e.getMessage()));
+        } catch (NoSuchFileException e) {
+            return new TaskStatus(taskId, State.FAILED, null, "file " + e.getFile() + " is missing");
+        } catch (IOException e) {
+            return new TaskStatus(
+                    taskId, State.FAILED, null, e.getClass() == IOException.class ? "" + e.getMessage() : e.toString());
+        } catch (RuntimeException e) {
+            OrthantException failure = OrthantException.from(e);
+            if (failure.getCode() == ErrorCode.INTERNAL) {
+                LOGGER.error("Backup task {} failed", request, e);
+            }
+            return new TaskStatus(
+                    taskId,
+                    failure.getCode().isRetryable() ? State.INTERRUPTED : State.FAILED,
+                    null,
+                    failure.getDetail());
+        }
+    }
+
+    private static FileEntry writeFile(
+            BackupDirectory directory, IdInterval interval, @Nullable RangeVersion version, Execution execution)
+            throws IOException {
+        if (version == null || !version.getInterval().contains(interval)) {
+            throw new CancellationException("the pinned version of " + interval + " has expired");
+        }
+        // Random, so that an abandoned attempt that still runs never touches the file of its successor.
+        String fileName = "range-" + interval.firstId() + "-"
+                + Integer.toHexString(ThreadLocalRandom.current().nextInt()) + ".data";
+        return RangeFile.writeFile(directory, fileName, version, interval, _ -> execution.checkNotAbandoned());
+    }
+
+    private FileEntry restoreFile(BackupDirectory directory, RestoreTask task, Execution execution) throws IOException {
+        DenseRegions regions = new DenseRegions();
+        RangeFile.readFile(directory, task.file(), regions::addBatch);
+        regions.announceRegions(admin);
+        AtomicLong sequence = new AtomicLong();
+        RangeFile.readFile(directory, task.file(), batch -> {
+            WriteOptions options = new WriteOptions(task.producerId(), sequence.incrementAndGet(), WRITE_TIMEOUT);
+            do {
+                execution.checkNotAbandoned();
+            } while (!tryWriteBatch(batch, options));
+        });
+        return task.file();
+    }
+
+    private boolean tryWriteBatch(UpdateBatch batch, WriteOptions options) {
+        try {
+            writes.update(batch, options).join();
+            return true;
+        } catch (CompletionException e) {
+            OrthantException failure = OrthantException.from(e);
+            if (failure.getCode() == ErrorCode.OVERLOADED) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+                return false;
+            }
+            if (failure.getCode() == ErrorCode.CONFLICT) {
+                // An earlier attempt sent a later batch, so this one was acknowledged.
+                return true;
+            }
+            throw failure;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.orthant.server.backup;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.Json;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of contents of a complete backup.
+ *
+ * @param files in ascending order; their intervals tile the ID space
+ */
+public record Manifest(int formatVersion, String backupId, String createdAt, List<FileEntry> files) {
+    static final int FORMAT_VERSION = 1;
+
+    /**
+     * One version of one range.
+     *
+     * @param toId exclusive; null if there is no upper bound
+     */
+    public record FileEntry(
+            String name,
+            long fromId,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long toId,
+
+            long byteCount,
+            String sha256,
+            ContentCounts counts) {
+        IdInterval toInterval() {
+            return IdInterval.ofHalfOpen(fromId, toId);
+        }
+    }
+
+    static Manifest parse(byte[] json) throws IOException {
+        JsonNode tree = Json.MAPPER.readTree(json);
+        if (tree.path("format_version").asInt() != FORMAT_VERSION) {
+            throw new IOException("the manifest has format_version " + tree.get("format_version")
+                    + ", and this release reads " + FORMAT_VERSION);
+        }
+        Manifest manifest = Json.MAPPER
+                .readerFor(Manifest.class)
+                .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                .readValue(tree);
+        manifest.checkTiling();
+        return manifest;
+    }
+
+    byte[] toJson() throws IOException {
+        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+    }
+
+    void checkTiling() throws IOException {
+        Long expectedFromId = 0L;
+        for (FileEntry file : files) {
+            if (expectedFromId == null || file.fromId() != expectedFromId) {
+                throw new IOException("file " + file.name() + " starts at ID " + file.fromId()
+                        + ", but the previous file ends at " + expectedFromId);
+            }
+            expectedFromId = file.toId();
+        }
+        if (expectedFromId != null) {
+            throw new IOException("the manifest has no file for the IDs from " + expectedFromId);
+        }
+    }
+
+    ContentCounts sumCounts() {
+        return files.stream().map(FileEntry::counts).reduce(ContentCounts.ZERO, ContentCounts::plus);
+    }
+
+    BackupSummary summarize(String name) {
+        ContentCounts counts = sumCounts();
+        long byteCount = files.stream().mapToLong(FileEntry::byteCount).sum();
+        return new BackupSummary(name, createdAt, files.size(), byteCount, counts.userCount(), counts.pairCount());
+    }
+}

@@ -1,0 +1,173 @@
+package io.orthant.server.backup;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.evaluation.Selection;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.backup.Manifest.FileEntry;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * The file of one range in a backup: a magic that includes the format version, then length-prefixed {@link UpdateBatch}es
+ * that rebuild the known users and every tag, then a length of 0. It holds logical content, not segment files, so it
+ * restores into any range bounds and contains no deleted data.
+ */
+final class RangeFile {
+    /** "ORBKUP" and version 1. */
+    private static final long MAGIC = 0x4F52_424B_5550_0001L;
+
+    /** The size of one write of a restore. A batch ends with the first update that reaches it. */
+    private static final int TARGET_BATCH_BYTES = 2 << 20;
+
+    private static final int MAX_BATCH_BYTES = 4 * TARGET_BATCH_BYTES;
+
+    /** Full chunks encode to a few bytes but take time to apply; this many pairs equal 8 MiB of bitsets. */
+    private static final long TARGET_BATCH_PAIRS = 1 << 26;
+
+    private static final int TAG_PAGE_SIZE = 4096;
+
+    /** Receives each batch of a file; it may throw to abandon the file. */
+    interface BatchHandler {
+        void handleBatch(UpdateBatch batch) throws IOException;
+    }
+
+    private final RangeVersion version;
+    private final IdInterval interval;
+    private final BatchHandler output;
+    private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
+    private ContentCounts counts = ContentCounts.ZERO;
+
+    private RangeFile(RangeVersion version, IdInterval interval, BatchHandler output) {
+        this.version = version;
+        this.interval = interval;
+        this.output = output;
+    }
+
+    /** Writes and syncs the content of {@code version} inside {@code interval}. */
+    static FileEntry writeFile(
+            BackupDirectory directory,
+            String fileName,
+            RangeVersion version,
+            IdInterval interval,
+            BatchHandler observer)
+            throws IOException {
+        MessageDigest digest = createDigest();
+        try (FileChannel channel = directory.createFile(fileName)) {
+            DataOutputStream output =
+                    new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), digest));
+            output.writeLong(MAGIC);
+            ContentCounts counts = new RangeFile(version, interval, batch -> {
+                        observer.handleBatch(batch);
+                        output.writeInt(batch.getBytes().length);
+                        output.write(batch.getBytes());
+                    })
+                    .writeBatches();
+            output.writeInt(0);
+            channel.force(true);
+            String sha256 = HexFormat.of().formatHex(digest.digest());
+            return new FileEntry(fileName, interval.firstId(), interval.getToId(), channel.size(), sha256, counts);
+        }
+    }
+
+    /** Passes the batches to {@code handler}, then throws unless the file matched {@code entry}. */
+    static void readFile(BackupDirectory directory, FileEntry entry, BatchHandler handler) throws IOException {
+        MessageDigest digest = createDigest();
+        ContentCounts counts = ContentCounts.ZERO;
+        try (DataInputStream input = new DataInputStream(
+                new BufferedInputStream(new DigestInputStream(directory.openFile(entry.name()), digest)))) {
+            if (input.readLong() != MAGIC) {
+                throw createDamageError(entry, "it does not start with the magic of format version 1");
+            }
+            for (int length = input.readInt(); length != 0; length = input.readInt()) {
+                if (length < 0 || length > MAX_BATCH_BYTES) {
+                    throw createDamageError(entry, "a batch has length " + length);
+                }
+                byte[] bytes = new byte[length];
+                input.readFully(bytes);
+                UpdateBatch batch = UpdateBatch.wrap(bytes);
+                batch.checkStructure(entry.toInterval());
+                counts = counts.plus(ContentCounts.ofBatch(batch));
+                handler.handleBatch(batch);
+            }
+            if (input.read() >= 0 || !HexFormat.of().formatHex(digest.digest()).equals(entry.sha256())) {
+                throw createDamageError(entry, "its SHA-256 differs from the manifest");
+            }
+            if (!counts.equals(entry.counts())) {
+                throw createDamageError(entry, "it holds " + counts + ", but the manifest says " + entry.counts());
+            }
+        } catch (EOFException e) {
+            throw createDamageError(entry, "it is truncated");
+        } catch (IllegalArgumentException e) {
+            throw createDamageError(entry, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private ContentCounts writeBatches() throws IOException {
+        writeSet(Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, new Expression.All());
+        String fromTag = null;
+        do {
+            List<String> tags = version.listTags("", fromTag, TAG_PAGE_SIZE + 1);
+            for (String tag : tags.subList(0, Math.min(tags.size(), TAG_PAGE_SIZE))) {
+                writeSet(Kind.ADD, tag, new Expression.Tag(tag));
+            }
+            fromTag = tags.size() > TAG_PAGE_SIZE ? tags.getLast() : null;
+        } while (fromTag != null);
+        flushBatch();
+        return counts;
+    }
+
+    /** Writes at least one update, so that an empty tag stays known. */
+    private void writeSet(Kind kind, String tag, Expression expression) throws IOException {
+        Plan plan = Plan.compile(expression);
+        for (Long fromId = interval.firstId(); fromId != null; ) {
+            Selection selection = Evaluator.getForCurrentThread()
+                    .select(
+                            plan,
+                            version,
+                            new IdInterval(fromId, interval.lastId()),
+                            TARGET_BATCH_PAIRS,
+                            TARGET_BATCH_BYTES);
+            updates.append(kind, tag, selection.ids());
+            if (updates.getByteCount() >= TARGET_BATCH_BYTES || updates.getPairCount() >= TARGET_BATCH_PAIRS) {
+                flushBatch();
+            }
+            fromId = selection.nextId();
+        }
+    }
+
+    private void flushBatch() throws IOException {
+        if (!updates.isEmpty()) {
+            UpdateBatch batch = updates.build();
+            counts = counts.plus(ContentCounts.ofBatch(batch));
+            output.handleBatch(batch);
+        }
+    }
+
+    private static IOException createDamageError(FileEntry entry, String cause) {
+        return new IOException("file " + entry.name() + " is damaged: " + cause);
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK provides SHA-256", e);
+        }
+    }
+}

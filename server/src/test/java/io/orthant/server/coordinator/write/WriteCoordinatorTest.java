@@ -1,0 +1,252 @@
+package io.orthant.server.coordinator.write;
+
+import static io.orthant.server.coordinator.write.FakeCluster.RANGE_SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
+import io.orthant.server.simulated.SimulatedNetwork;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Most tests run twice: with direct writes, and through relays as in a large cluster. */
+class WriteCoordinatorTest {
+    private static final WriteOptions DEFAULT = WriteOptions.withTimeout(Duration.ofSeconds(5));
+    private static final int NODE_COUNT = 9;
+    private static final int RANGE_COUNT = 20;
+
+    /** The range at this ID has the voters n4 (its leader), n5 and n6, none of which is the first relay of a span. */
+    private static final long TARGET_ID = 4 * RANGE_SIZE;
+
+    private FakeCluster cluster;
+    private Simulation simulation;
+    private WriteCoordinator entry;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversBothHalvesOfSplitsThatTheCoordinatorHasNotSeen(boolean usesRelays) {
+        startCluster(1, usesRelays);
+        cluster.splitRange(TARGET_ID + 65_536);
+        cluster.splitRange(TARGET_ID + 3 * 65_536);
+        cluster.getRange(TARGET_ID + 65_536).electLeader("n6");
+
+        simulation.awaitResult(entry.dropTag("a", DEFAULT));
+        long count = simulation.awaitResult(cluster.coordinators.get("n2").saveTag("a", "b", DEFAULT));
+
+        assertThat(cluster.droppedIntervals)
+                .containsExactlyInAnyOrderElementsOf(cluster.ranges.values().stream()
+                        .map(range -> range.descriptor.interval())
+                        .toList());
+        assertThat(count).isEqualTo(1000);
+        assertThat(getElapsedMillis()).isLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsTheSuccessorOfAPausedLeaderWithoutResending(boolean usesRelays) {
+        startCluster(1, usesRelays);
+        FakeRange range = cluster.getRange(TARGET_ID);
+        cluster.machines.get("n4").findProcess().pause();
+        simulation.schedule(900_000_000, () -> range.electLeader("n5"));
+
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+
+        assertThat(getElapsedMillis()).isBetween(900L, 1000L);
+        assertThat(range.proposalCount).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesThroughAFollowerWhenOnlyTheLinkToTheLeaderIsCut(boolean usesRelays) {
+        startCluster(1, usesRelays);
+        simulation.getNetwork().cutLink(usesRelays ? "n0" : "n8", "n4");
+
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+
+        assertThat(getElapsedMillis()).isLessThan(2000);
+        assertThat(cluster.addCounts).isEqualTo(Map.of(TARGET_ID, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostMajorityFailsOnlyItsRangeAndSoonAtOnce(boolean usesRelays) {
+        startCluster(1, usesRelays);
+        FakeRange range = cluster.getRange(TARGET_ID);
+        cluster.machines.get("n4").cutPower();
+        cluster.machines.get("n5").cutPower();
+        range.electLeader(null);
+
+        OrthantException first = awaitFailure(addUsers(DEFAULT, 1, TARGET_ID));
+        long firstMillis = getElapsedMillis();
+        OrthantException second = awaitFailure(addUsers(DEFAULT, 2, TARGET_ID));
+
+        assertThat(first.getCode()).isEqualTo(ErrorCode.RANGE_UNAVAILABLE);
+        assertThat(first.getFailedRanges()).containsExactly(createTargetFailure(FailedRange.Outcome.UNKNOWN));
+        assertThat(firstMillis).isLessThan(usesRelays ? 4000 : 2000);
+        assertThat(second.getFailedRanges()).containsExactly(createTargetFailure(FailedRange.Outcome.REJECTED));
+        assertThat(getElapsedMillis() - firstMillis).isLessThan(400);
+        assertThat(cluster.addCounts).containsOnlyKeys(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backpressureIsOverloadedOnlyIfNothingWasApplied(boolean usesRelays) {
+        startCluster(1, usesRelays);
+        FakeRange range = cluster.getRange(TARGET_ID);
+        range.isBusy = true;
+
+        OrthantException whole = awaitFailure(addUsers(DEFAULT, TARGET_ID));
+        OrthantException partial =
+                awaitFailure(addUsers(WriteOptions.withTimeout(Duration.ofMillis(900)), 1, TARGET_ID));
+        simulation.schedule(300_000_000, () -> range.isBusy = false);
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+
+        assertThat(whole.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(partial.getCode()).isEqualTo(ErrorCode.TIMEOUT);
+        assertThat(partial.getFailedRanges()).containsExactly(createTargetFailure(FailedRange.Outcome.REJECTED));
+        assertThat(cluster.addCounts).isEqualTo(Map.of(1L, 1, TARGET_ID, 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryAppliesOnceAndALateDuplicateConflicts(boolean usesRelays) {
+        startCluster(1, usesRelays);
+        WriteOptions first = new WriteOptions("etl", 1, DEFAULT.timeout());
+
+        simulation.awaitResult(addUsers(first, 1, TARGET_ID));
+        entry = cluster.coordinators.get("n2");
+        simulation.awaitResult(addUsers(first, 1, TARGET_ID));
+        simulation.awaitResult(addUsers(new WriteOptions("etl", 2, DEFAULT.timeout()), 2));
+
+        assertThat(awaitFailure(addUsers(first, 1, TARGET_ID)).getCode()).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(cluster.addCounts).isEqualTo(Map.of(1L, 1, 2L, 1, TARGET_ID, 1));
+    }
+
+    @Test
+    void pausedRelayDelaysOneRequestBriefly() {
+        startCluster(1, true);
+        cluster.machines.get("n0").findProcess().pause();
+
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+        long firstMillis = getElapsedMillis();
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID + 1));
+
+        assertThat(firstMillis).isLessThan(200);
+        assertThat(getElapsedMillis() - firstMillis).isLessThan(10);
+    }
+
+    @Test
+    void refusesRequestsBeyondItsMemoryBudgetAndRecovers() {
+        startCluster(1, false);
+        List<CompletableFuture<Void>> futures = new ArrayList<>();
+        do {
+            futures.add(addUsers(DEFAULT, futures.size()));
+        } while (!futures.getLast().isCompletedExceptionally());
+
+        assertThat(awaitFailure(futures.removeLast()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        futures.forEach(simulation::awaitResult);
+        assertThat(cluster.addCounts).hasSize(futures.size());
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+    }
+
+    @Test
+    void clientsCannotUseTheCoordinatorsProducerIds() {
+        startCluster(1, false);
+        simulation.awaitResult(addUsers(DEFAULT, 1));
+        String ownId = cluster.getRange(1).sequences.keySet().iterator().next();
+
+        assertThatThrownBy(() -> new WriteOptions(ownId, 1, DEFAULT.timeout())).hasMessageContaining("producer_id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportedOutcomesHoldUnderRandomFaults(boolean usesRelays) {
+        for (int seed = 0; seed < 20; seed++) {
+            startCluster(seed, usesRelays);
+            simulation.getNetwork().setFaults(new SimulatedNetwork.Faults(0.03, 0.2, 0.2, 400_000_000));
+            SplittableRandom random = simulation.getRandom();
+            Map<long[], CompletableFuture<Void>> requests = new LinkedHashMap<>();
+            for (int index = 0; index < 100; index++) {
+                long offset = index;
+                long[] userIds = random.longs(3, 0, 8 * 16)
+                        .distinct()
+                        .map(chunk -> chunk << 16 | offset)
+                        .toArray();
+                entry = cluster.coordinators.get("n" + random.nextInt(NODE_COUNT));
+                requests.put(
+                        userIds,
+                        addUsers(WriteOptions.withTimeout(Duration.ofMillis(random.nextInt(20, 2000))), userIds));
+                FakeRange range = cluster.getRange(random.nextLong(8 * RANGE_SIZE));
+                range.electLeader(random.nextInt(6) == 0 ? null : range.getMemberNodeId(random.nextInt(3)));
+                range.isBusy = random.nextInt(5) == 0;
+                if (index % 10 == 0) {
+                    cluster.splitRange(random.nextLong(8 * 16) << 16);
+                }
+                simulation.runFor(Duration.ofMillis(random.nextInt(40)));
+            }
+            simulation.runFor(Duration.ofSeconds(10));
+            requests.forEach(this::checkOutcome);
+        }
+    }
+
+    private void checkOutcome(long[] userIds, CompletableFuture<Void> future) {
+        OrthantException failure = future.isCompletedExceptionally() ? awaitFailure(future) : null;
+        assertThat(future).isDone();
+        for (long userId : userIds) {
+            Set<Integer> expected =
+                    failure != null && failure.getCode() == ErrorCode.OVERLOADED ? Set.of(0) : Set.of(1);
+            for (FailedRange range : failure == null ? List.<FailedRange>of() : failure.getFailedRanges()) {
+                if (IdInterval.ofHalfOpen(range.fromId(), range.toId()).contains(userId)) {
+                    expected = range.outcome() == FailedRange.Outcome.REJECTED ? Set.of(0) : Set.of(0, 1);
+                }
+            }
+            assertThat(cluster.addCounts.getOrDefault(userId, 0))
+                    .as("%d after %s", userId, failure)
+                    .isIn(expected);
+        }
+    }
+
+    private void startCluster(long seed, boolean usesRelays) {
+        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? 1 : Integer.MAX_VALUE);
+        simulation = cluster.simulation;
+        entry = cluster.coordinators.get("n8");
+    }
+
+    private CompletableFuture<Void> addUsers(WriteOptions options, long... userIds) {
+        return entry.update(
+                new UpdateBatch.Builder()
+                        .append(UpdateBatch.Kind.ADD, "a", IdSet.of(userIds))
+                        .build(),
+                options);
+    }
+
+    private OrthantException awaitFailure(CompletableFuture<?> future) {
+        Throwable failure = simulation.awaitResult(future.handle((_, throwable) -> throwable));
+        assertThat(failure).isNotNull();
+        return OrthantException.from(failure);
+    }
+
+    private long getElapsedMillis() {
+        return simulation.getNanoTime() / 1_000_000;
+    }
+
+    private static FailedRange createTargetFailure(FailedRange.Outcome outcome) {
+        return new FailedRange(TARGET_ID, TARGET_ID + RANGE_SIZE, outcome);
+    }
+}

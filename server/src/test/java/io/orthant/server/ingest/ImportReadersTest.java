@@ -1,0 +1,212 @@
+package io.orthant.server.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.BundleWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class ImportReadersTest {
+    private static final Map<String, Set<Long>> CLEAN_RESULT =
+            Map.of("café, bar", Set.of(1L, Long.MAX_VALUE), "b", Set.of(70_000L));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user_id,tag\n1,\"café, bar\"\n70000,b\n9223372036854775807,\"café, bar\"",
+                "\uFEFFuser_id;tag\r\n1;café, bar\r\n70000;b\r\n9223372036854775807;cafe\u0301, bar\r\n",
+                "Tag\tUser ID\rcafé, bar\t1\rb\t70000\rcafé, bar\t9223372036854775807\r",
+                "Audience \"Q1\n\n,Notes,\"USER-ID\",tag,,\n0,\"x\ny\",1,\"café, bar\",,\n,,,\n\n1,,70000.0,b\n"
+                        + "2,,9223372036854775807,\"café, bar\"\n",
+                "user_id , tag\n 1 , \"café, bar\" \n\u00A070000 , b \n9223372036854775807, \"café, bar\"\n",
+                "op|user_id|tag\nadd|1|café, bar\nadd|5|b\nADD|70000|b\nRemove|5|b\nadd|9223372036854775807|café, bar"
+            })
+    void readsTablesAsPeopleSaveThem(String text) throws IOException {
+        assertThat(readTable(text.getBytes(UTF_8), null)).isEqualTo(CLEAN_RESULT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2\n1\n", "\uFEFF1\r\n\r\n 2", "Buyers\nID\n1\n\"2\"\n", "name;user_id\nx;1\ny;2\n"})
+    void readsIdLists(String text) throws IOException {
+        assertThat(readTable(text.getBytes(UTF_8), "a")).isEqualTo(Map.of("a", Set.of(1L, 2L)));
+    }
+
+    static Stream<Arguments> listInvalidTables() {
+        return Stream.of(
+                Arguments.of(
+                        "title\nuser_id,tag\n1,a\n1.23457E+15,a\n", null, "line 4: user_id \"1.23457E+15\" is in sci"),
+                Arguments.of("user_id,tag\n-1,a\n", null, "line 2: user_id \"-1\" is not"),
+                Arguments.of("user_id,tag\n1.000,a\n", null, "line 2: user_id \"1.000\" is not"),
+                Arguments.of("user_id,tag\n9223372036854775808,a\n", null, "above the largest ID"),
+                Arguments.of("user_id,tag\n,a\n", null, "line 2: user_id is empty"),
+                Arguments.of("user_id,tag\n1\n", null, "line 2: tag name is empty"),
+                Arguments.of("user_id,tag\n1,a,b\n", null, "line 2: field 3"),
+                Arguments.of("user_id,tag,op\n1,a,delete\n", null, "line 2: op is \"delete\""),
+                Arguments.of("user_id,tag,note\n1,a,\"open\n2,a,x\n", null, "line 2: a quote is opened"),
+                Arguments.of("user_id,tag,note\n1, \"a\",\"open\n2,a,x\n", null, "line 2: a quote is opened"),
+                Arguments.of("user_id,tag\n1,\"a\"b\n", null, "line 2: malformed quoting"),
+                Arguments.of("1,a\nuser_id,tag\n2,a\n", null, "found no header"),
+                Arguments.of("user_id,tag,Tag\n", null, "both mean tag"),
+                Arguments.of("user_id\n1\n", null, "has no tag column"),
+                Arguments.of("", null, "the input is empty"),
+                Arguments.of("user_id,tag\n1,a\n", "b", "omit one of them"),
+                Arguments.of("1\n1,234\n", "a", "line 2: field 2"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidTables")
+    void namesTheLineAndCauseOfAnError(String text, String tag, String expected) {
+        assertThatThrownBy(() -> readTable(text.getBytes(UTF_8), tag))
+                .isInstanceOf(InvalidImportException.class)
+                .hasMessageContaining(expected);
+    }
+
+    @Test
+    void refusesOtherEncodings() {
+        String text = "user_id,tag\n1,a\n2,café\n";
+
+        assertThatThrownBy(() -> readTable(text.getBytes(ISO_8859_1), null)).hasMessageMatching("line 3: .*UTF-8");
+        assertThatThrownBy(() -> readTable(text.getBytes(UTF_16), null)).hasMessageMatching("line 1: .*UTF-16.*");
+    }
+
+    @Property(tries = 30)
+    void groupingByTagKeepsTheEffectOfRowOrder(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> spellings = List.of("a", "\u00E9", "e\u0301");
+        StringBuilder text = new StringBuilder("user_id,tag,op\n");
+        Map<String, Set<Long>> expected = new HashMap<>();
+        for (int row = 0; row < 300; row++) {
+            long userId = random.nextLong(10);
+            String tag = spellings.get(random.nextInt(spellings.size()));
+            boolean isAdd = random.nextBoolean();
+            text.append(userId).append(',').append(tag).append(isAdd ? ",add\n" : ",remove\n");
+            Set<Long> members = expected.computeIfAbsent(TagNames.normalize(tag), _ -> new HashSet<>());
+            if (isAdd) {
+                members.add(userId);
+            } else {
+                members.remove(userId);
+            }
+        }
+
+        assertThat(readTable(text.toString().getBytes(UTF_8), null)).isEqualTo(expected);
+    }
+
+    @Test
+    void readsEveryGzipMemberAndRefusesADamagedOne() throws IOException {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        members.write(compressText("1\n"));
+        int secondOffset = members.size();
+        members.write(compressText("2\n3\n"));
+        byte[] damaged = members.toByteArray();
+        damaged[secondOffset]++;
+
+        assertThat(readTable(members.toByteArray(), "a")).isEqualTo(Map.of("a", Set.of(1L, 2L, 3L)));
+        assertThatThrownBy(() -> readTable(damaged, "a")).hasMessageContaining("last complete member");
+        for (int length = secondOffset + 1; length < members.size(); length++) {
+            byte[] truncated = Arrays.copyOf(members.toByteArray(), length);
+            assertThatThrownBy(() -> readTable(truncated, "a")).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void readsABundleAndRefusesEveryTruncation() throws IOException {
+        byte[] bundle = createBundle();
+
+        assertThat(readBundle(bundle)).isEqualTo(Map.of("a", Set.of(1L, 2L, 70_000L), "empty", Set.of()));
+        for (int length = 0; length < bundle.length; length++) {
+            byte[] truncated = Arrays.copyOf(bundle, length);
+            assertThatThrownBy(() -> readBundle(truncated)).isInstanceOf(InvalidImportException.class);
+        }
+    }
+
+    @Test
+    void mutatedInputIsReadOrRefusedButNeverCrashes() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] table = "Title\nuser_id,tag,op\n1,\"a, b\",add\r\n22, \"c\",remove\n".getBytes(UTF_8);
+        byte[] alphabet = "\"\r\n,; 19e.\0".getBytes(UTF_8);
+        int refusedCount = 0;
+        for (int round = 0; round < 6000; round++) {
+            byte[] bytes = round % 2 == 0 ? table.clone() : createBundle();
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                bytes[random.nextInt(bytes.length)] =
+                        random.nextBoolean() ? alphabet[random.nextInt(alphabet.length)] : (byte) random.nextInt();
+            }
+            try {
+                assertThat(round % 2 == 0 ? readTable(bytes, null) : readBundle(bytes))
+                        .hasSizeLessThan(5);
+            } catch (InvalidImportException e) {
+                refusedCount++;
+            }
+        }
+        assertThat(refusedCount).isBetween(3000, 5900);
+    }
+
+    private static byte[] createBundle() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        BundleWriter writer = new BundleWriter(bytes);
+        writer.write("a", RoaringBitmap.bitmapOf(1, 70_000));
+        writer.write("empty", new RoaringBitmap());
+        writer.write("a", RoaringBitmap.bitmapOf(2));
+        writer.finish();
+        return bytes.toByteArray();
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    private static Map<String, Set<Long>> readTable(byte[] bytes, String tag) throws IOException {
+        Map<String, Set<Long>> tags = new HashMap<>();
+        TableImportReader.readTable(openContent(bytes), tag, batch -> applyBatch(batch, tags));
+        return tags;
+    }
+
+    private static Map<String, Set<Long>> readBundle(byte[] bytes) throws IOException {
+        Map<String, Set<Long>> tags = new HashMap<>();
+        new RoaringImportReader(openContent(bytes), batch -> applyBatch(batch, tags)).readBundle();
+        return tags;
+    }
+
+    private static InputStream openContent(byte[] bytes) throws IOException {
+        return new ImportBody(new ByteArrayInputStream(bytes)).openContent();
+    }
+
+    private static void applyBatch(ImportBatch batch, Map<String, Set<Long>> tags) {
+        for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+            Set<Long> members = tags.computeIfAbsent(update.getTag(), _ -> new HashSet<>());
+            for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
+                ids.forEachId(update.getKind() == UpdateBatch.Kind.ADD ? members::add : members::remove);
+            }
+        }
+    }
+}
