@@ -1,0 +1,228 @@
+package io.orthant.server.placement;
+
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.orthant.server.runtime.Environment;
+import java.util.HashMap;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.placement.policy.ImportGrid;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.orthant.server.replica.RangeDescriptor;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.placement.PlacementMessages.AdminReply;
+import io.orthant.server.placement.PlacementMessages.AdminRequest;
+
+/** Validates admin operations, and repeats each to the current controller until that reports its end. */
+final class AdminClient implements ClusterAdmin {
+    /** Also tells the controller that the caller still waits. */
+    static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int MAX_PENDING_COMMANDS = 1024;
+    private static final int MAX_METADATA_CHARACTERS = 16_384;
+
+    /** Cutting and placing take well under a second; the rest allows for hundreds of imports that start at once. */
+    private static final Duration PREPARE_IMPORT_TIMEOUT = Duration.ofSeconds(45);
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Directory directory;
+    private final Membership membership;
+    private final DirectorySync sync;
+    private final RangeSurveyor surveyor;
+    private final Runnable onFounded;
+    private final Map<Long, CompletableFuture<Void>> resultsByRequestId = new HashMap<>();
+
+    AdminClient(
+            Environment environment,
+            Transport transport,
+            Directory directory,
+            Membership membership,
+            DirectorySync sync,
+            RangeSurveyor surveyor,
+            Runnable onFounded) {
+        this.onFounded = onFounded;
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        this.membership = membership;
+        this.sync = sync;
+        this.surveyor = surveyor;
+    }
+
+    void start() {
+        transport.register(AdminReply.class, (sender, reply) -> handleReply(reply));
+    }
+
+    @Override
+    public CompletableFuture<Void> initialize(int expectedNodeCount, Duration timeout) {
+        return runOnLoop(() -> {
+            requireValid(expectedNodeCount >= 1, "node_count must be at least 1, but is " + expectedNodeCount);
+            return membership
+                    .foundCluster()
+                    .thenCompose(ignored -> sendCommand(new AdminCommand.FinishFounding(expectedNodeCount), timeout)).thenRun(onFounded);
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<RangeInfo>> listRanges() {
+        return runAsMember(() -> surveyor.surveyRanges(false)
+                .thenApply(ranges -> ranges.stream()
+                        .filter(range -> range.descriptor().getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID)
+                        .toList()));
+    }
+
+    @Override
+    public CompletableFuture<List<NodeInfo>> listNodes() {
+        return CompletableFuture.completedFuture(directory.getNodes());
+    }
+
+    @Override
+    public CompletableFuture<Void> split(long atId, Duration timeout) {
+        return runAsMember(() -> {
+            requireValid(
+                    atId >= 0 && atId % (1L << IdInterval.CHUNK_BITS) == 0,
+                    "at_id must be a non-negative multiple of 65536, but is " + atId);
+            return sendCommand(new AdminCommand.Split(atId), timeout);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> move(long rangeId, String fromNodeId, String toNodeId, Duration timeout) {
+        return runAsMember(() -> {
+            requireValid(!fromNodeId.equals(toNodeId), "from_node and to_node are both " + toNodeId);
+            return sendCommand(new AdminCommand.Move(rangeId, fromNodeId, toNodeId), timeout);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(String nodeId, Duration timeout) {
+        return runAsMember(() -> sendCommand(new AdminCommand.Drain(nodeId, false), timeout));
+    }
+
+    @Override
+    public CompletableFuture<Void> resumeNode(String nodeId, Duration timeout) {
+        return runAsMember(() -> sendCommand(new AdminCommand.Resume(nodeId), timeout));
+    }
+
+    @Override
+    public CompletableFuture<Void> removeNode(String nodeId, Duration timeout) {
+        return runAsMember(() -> sendCommand(new AdminCommand.Drain(nodeId, true), timeout));
+    }
+
+    @Override
+    public CompletableFuture<StopSafety> checkSafeToStop(String nodeId) {
+        return runAsMember(() -> {
+            requireValid(directory.findMember(nodeId) != null, "node_id " + nodeId + " is not a member of the cluster");
+            return surveyor.surveyRanges(true).thenApply(ranges -> {
+                List<Long> blockingRangeIds = ranges.stream()
+                        .filter(range -> dependsOnNode(range, nodeId))
+                        .map(range -> range.descriptor().getRangeId())
+                        .toList();
+                return new StopSafety(blockingRangeIds.isEmpty(), blockingRangeIds);
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> putMetadata(String key, @Nullable String value, Duration timeout) {
+        return runAsMember(() -> {
+            int length = key.length() + (value == null ? 0 : value.length());
+            if (length > MAX_METADATA_CHARACTERS) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "a metadata entry holds at most " + MAX_METADATA_CHARACTERS + " characters, not " + length);
+            }
+            return sendCommand(new AdminCommand.PutMetadata(key, value), timeout);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount) {
+        return runAsMember(() -> byteCount >= ImportGrid.MIN_IMPORT_BYTES && sync.isControllerReachable()
+                        ? sendCommand(new AdminCommand.PrepareImport(interval, byteCount), PREPARE_IMPORT_TIMEOUT)
+                        : CompletableFuture.<Void>completedFuture(null))
+                .exceptionally(failure -> null);
+    }
+
+    private static boolean dependsOnNode(RangeInfo range, String nodeId) {
+        long otherInSyncCount = range.inSyncNodeIds().stream().filter(other -> !other.equals(nodeId)).count();
+        return range.getVoterNodeIds().contains(nodeId)
+                && otherInSyncCount < range.descriptor().configuration().getQuorumSize();
+    }
+
+    private CompletableFuture<Void> sendCommand(AdminCommand command, Duration timeout) {
+        if (resultsByRequestId.size() >= MAX_PENDING_COMMANDS) {
+            throw new OrthantException(ErrorCode.OVERLOADED, MAX_PENDING_COMMANDS + " admin operations are in progress");
+        }
+        long requestId = environment.random().nextLong();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        resultsByRequestId.put(requestId, result);
+        resendCommand(requestId, command, environment.loop().getNanoTime(), timeout);
+        return result;
+    }
+
+    private void resendCommand(long requestId, AdminCommand command, long startNanos, Duration timeout) {
+        CompletableFuture<Void> result = resultsByRequestId.get(requestId);
+        if (result == null) {
+            return;
+        }
+        // An import must not wait for a controller that has failed meanwhile (I7).
+        boolean isAbandoned = command instanceof AdminCommand.PrepareImport && !sync.isControllerReachable();
+        if (isAbandoned || Duration.ofNanos(environment.loop().getNanoTime() - startNanos).compareTo(timeout) >= 0) {
+            resultsByRequestId.remove(requestId);
+            result.completeExceptionally(new OrthantException(ErrorCode.TIMEOUT, describeTimeout(command, timeout)));
+            return;
+        }
+        sync.sendToController(new AdminRequest(requestId, command, directory.getMetadata().version()));
+        environment.loop().schedule(RESEND_NANOS, () -> resendCommand(requestId, command, startNanos, timeout));
+    }
+
+    private String describeTimeout(AdminCommand command, Duration timeout) {
+        String cause = "it may still take effect, and repeating it is safe";
+        if (command instanceof AdminCommand.FinishFounding founding) {
+            cause = directory.getNodes().size() + " of " + founding.expectedNodeCount()
+                    + " nodes have joined; start the others, or repeat init with a lower node_count";
+        } else if (!sync.isControllerReachable()) {
+            cause = "the placement controller is unreachable, and " + cause;
+        }
+        return "the operation did not finish within " + timeout.toMillis() + " ms: " + cause;
+    }
+
+    private void handleReply(AdminReply reply) {
+        directory.mergeDelta(reply.delta());
+        CompletableFuture<Void> result = resultsByRequestId.remove(reply.requestId());
+        if (result != null && reply.errorCode() != null) {
+            result.completeExceptionally(new OrthantException(reply.errorCode(), reply.detail()));
+        } else if (result != null) {
+            result.complete(null);
+        }
+    }
+
+    private <T> CompletableFuture<T> runAsMember(Supplier<CompletableFuture<T>> operation) {
+        return runOnLoop(() -> {
+            if (!membership.hasJoined()) {
+                throw new OrthantException(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "node " + environment.nodeId() + " has not joined a cluster; a new cluster needs init");
+            }
+            return operation.get();
+        });
+    }
+
+    private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> operation) {
+        return CompletableFuture.supplyAsync(operation, environment.loop()).thenCompose(result -> result);
+    }
+
+    private static void requireValid(boolean isValid, String detail) {
+        if (!isValid) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, detail);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.orthant.server.placement;
+
+import io.orthant.bitmap.IdInterval;
+import org.jspecify.annotations.Nullable;
+
+/** An operation of {@link ClusterAdmin} that the controller carries out. */
+public sealed interface AdminCommand {
+    record FinishFounding(int expectedNodeCount) implements AdminCommand {}
+
+    record Split(long atId) implements AdminCommand {}
+
+    record Move(long rangeId, String fromNodeId, String toNodeId) implements AdminCommand {}
+
+    record Drain(String nodeId, boolean removesNode) implements AdminCommand {}
+
+    record Resume(String nodeId) implements AdminCommand {}
+
+    record PutMetadata(String key, @Nullable String value) implements AdminCommand {}
+
+    record PrepareImport(IdInterval interval, long byteCount) implements AdminCommand {}
+}

@@ -1,0 +1,240 @@
+package io.orthant.server.placement;
+
+import io.orthant.server.runtime.Environment;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.placement.policy.ImportGrid;
+import java.util.List;
+import io.orthant.server.replica.LocalReplica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.orthant.server.replica.RangeDescriptor;
+import java.util.Set;
+import io.orthant.server.placement.policy.SplitPolicy;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+
+import io.orthant.server.placement.CommandQueue.PendingCommand;
+import io.orthant.server.placement.PlacementMessages.AdminRequest;
+import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
+import io.orthant.server.placement.PlacementMessages.DirectoryReply;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
+import io.orthant.server.placement.PlacementMessages.NodeReport;
+import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.transport.Transport.Lane;
+
+/**
+ * The placement controller for one term of the system range's leader. Apart from the metadata, it starts with nothing
+ * and learns the cluster from the nodes' reports. Two controllers at once cause at most a needless move, because every
+ * change goes through the log of the range that it concerns.
+ */
+final class Controller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+    /** A round's work grows with the cluster, so the time between rounds does too. */
+    private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final long PERIOD_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** While commands are pending, progress triggers a round after this fraction of the period. */
+    private static final int PROMPT_ROUNDS_PER_PERIOD = 20;
+
+    /** Limits replies to about 10 MB/s. After a change of controller, every node asks for the whole directory. */
+    private static final double DIRECTORY_ENTRIES_PER_SECOND = 100_000;
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Directory directory;
+    private final Membership membership;
+    private final long term;
+    private final boolean isAutomatic;
+    private final SplitPolicy splitPolicy;
+    private final NodeTracker nodes;
+    private final RangeTracker ranges;
+    private final MetadataWriter writer;
+    private final CommandQueue commands;
+    private final NodeCommands nodeCommands;
+    private final RangeCommands rangeCommands;
+    private final Planner planner;
+    private final long startNanos;
+    private long lastPeriodNanos;
+    private double directoryEntryBudget = DIRECTORY_ENTRIES_PER_SECOND;
+    private boolean isRoundScheduled;
+    private boolean isStopped;
+
+    Controller(
+            Environment environment,
+            Transport transport,
+            Directory directory,
+            Membership membership,
+            LocalReplica systemReplica,
+            long term,
+            PlacementOptions options) {
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        this.membership = membership;
+        this.term = term;
+        isAutomatic = options.isAutomatic();
+        splitPolicy = new SplitPolicy(options.rangeBytes());
+        nodes = new NodeTracker(environment, transport, directory, term);
+        ranges = new RangeTracker(environment, transport, directory, nodes);
+        writer = new MetadataWriter(systemReplica, term, this::scheduleRound);
+        commands = new CommandQueue(environment, transport, directory);
+        nodeCommands = new NodeCommands(directory, nodes, ranges, writer);
+        rangeCommands = new RangeCommands(environment, transport, directory, nodes, ranges);
+        planner = new Planner(environment, transport, directory, ranges, rangeCommands, splitPolicy);
+        startNanos = environment.loop().getNanoTime();
+        lastPeriodNanos = startNanos;
+    }
+
+    void start() {
+        LOGGER.info("Running the placement controller in term {}", term);
+        environment.loop().schedule(getPeriodNanos(), this::runPeriod);
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    List<RangeInfo> listRanges() {
+        return ranges.listRanges();
+    }
+
+    /** Returns whether every running node has had time to report to this controller. */
+    boolean hasHeardFromAll() {
+        long reportPeriodNanos = DirectorySync.getReportPeriodNanos(directory.getNodes().size());
+        return environment.loop().getNanoTime() - startNanos > 3 * reportPeriodNanos;
+    }
+
+    void handleReport(NodeReport report) {
+        String nodeId = report.node().nodeId();
+        if (!nodes.acceptReport(report)) {
+            return;
+        }
+        boolean hasProgress = !directory.isFounded();
+        for (RangeReport range : report.ranges()) {
+            hasProgress |= ranges.recordReport(range);
+        }
+        if (hasProgress && (!commands.isEmpty() || !directory.isFounded())) {
+            scheduleRound();
+        }
+        String nodeKey = MetadataKeys.getNodeKey(nodeId);
+        if (report.hasJoinedEmpty()
+                && directory.isRemoved(nodeId)
+                && !MetadataKeys.getRemovedValue(report.bootId()).equals(directory.getMetadata().values().get(nodeKey))) {
+            // A new node has the name of a removed one.
+            writer.tryPut(nodeKey, null, () -> {});
+        }
+        DirectoryDelta delta = directoryEntryBudget > 0
+                ? directory.createDelta(report.request())
+                : directory.createPartialDelta(RangeDescriptor.SYSTEM_INTERVAL, report.request().metadataVersion());
+        directoryEntryBudget -= delta.members().size() + delta.routes().size();
+        transport.send(nodeId, Lane.INTERACTIVE, new DirectoryReply(delta, true));
+    }
+
+    void handleCommand(String originNodeId, AdminRequest request) {
+        if (commands.addRequest(originNodeId, request)) {
+            scheduleRound();
+        }
+    }
+
+    private long getPeriodNanos() {
+        return Math.max(MIN_PERIOD_NANOS, directory.getNodes().size() * PERIOD_NANOS_PER_NODE);
+    }
+
+    private void scheduleRound() {
+        if (!isRoundScheduled) {
+            isRoundScheduled = true;
+            environment.loop().schedule(getPeriodNanos() / PROMPT_ROUNDS_PER_PERIOD, () -> {
+                isRoundScheduled = false;
+                if (!isStopped) {
+                    runRound(false);
+                }
+            });
+        }
+    }
+
+    private void runPeriod() {
+        if (isStopped) {
+            return;
+        }
+        long periodNanos = getPeriodNanos();
+        environment.loop().schedule(periodNanos, this::runPeriod);
+        long now = environment.loop().getNanoTime();
+        if (now - lastPeriodNanos > 2 * periodNanos) {
+            nodes.excusePause(now - lastPeriodNanos - periodNanos);
+        }
+        lastPeriodNanos = now;
+        directoryEntryBudget = Math.min(0, directoryEntryBudget) + DIRECTORY_ENTRIES_PER_SECOND * periodNanos / 1e9;
+        updateNodeStates();
+        for (NodeInfo node : directory.getNodes()) {
+            if (!node.state().isRunning() && environment.random().nextInt(4) == 0) {
+                membership.inviteNode(node.nodeId());
+            }
+        }
+        ranges.cancelStalledAssignments();
+        runRound(isAutomatic && directory.isFounded());
+    }
+
+    private void updateNodeStates() {
+        nodes.updateStates(ranges.findNodesWithReplicas()::contains);
+    }
+
+    private void runRound(boolean optimizes) {
+        commands.advanceCommands(this::advanceCommand);
+        Set<Long> reservedRangeIds = rangeCommands.finishRound();
+        nodeCommands.markFoundedIfReplicated();
+        if (nodeCommands.mayAddReplicas() && isInformed()) {
+            planner.runRound(reservedRangeIds, optimizes);
+        }
+    }
+
+    /** The founder's controller has seen every report so far; a later one has to wait for them. */
+    private boolean isInformed() {
+        return hasHeardFromAll()
+                || directory.getRoutes().getRoutesWithSystem().stream().allMatch(route -> ranges.findCurrent(route) != null);
+    }
+
+    private @Nullable DirectoryDelta advanceCommand(PendingCommand pending) {
+        return switch (pending.request.command()) {
+            case AdminCommand.FinishFounding command ->
+                nodeCommands.finishFounding(command) ? directory.createFullDelta() : null;
+            case AdminCommand.PutMetadata command ->
+                nodeCommands.putMetadata(pending, command) ? createDelta(pending, RangeDescriptor.SYSTEM_INTERVAL) : null;
+            case AdminCommand.Resume command ->
+                nodeCommands.resumeNode(pending, command) ? createMemberDelta(pending, command.nodeId()) : null;
+            case AdminCommand.Drain command ->
+                isInformed() && nodeCommands.drainNode(pending, command) ? createMemberDelta(pending, command.nodeId()) : null;
+            case AdminCommand.Split command ->
+                rangeCommands.splitRange(command)
+                        ? createDelta(pending, new IdInterval(Math.max(0, command.atId() - 1), command.atId()))
+                        : null;
+            case AdminCommand.Move command ->
+                isInformed() && rangeCommands.moveRange(pending, command)
+                        ? createDelta(pending, Objects.requireNonNull(directory.getRoutes().findRouteOfRange(command.rangeId())).getInterval())
+                        : null;
+            case AdminCommand.PrepareImport command -> {
+                long cellBytes = splitPolicy.getImportRangeBytes(directory.getNodes().size());
+                ImportGrid grid = isAutomatic ? ImportGrid.create(command.interval(), command.byteCount(), cellBytes) : null;
+                yield grid == null || rangeCommands.prepareImport(grid) ? createDelta(pending, command.interval()) : null;
+            }
+        };
+    }
+
+    private DirectoryDelta createDelta(PendingCommand pending, IdInterval interval) {
+        return directory.createPartialDelta(interval, pending.request.metadataVersion());
+    }
+
+    private DirectoryDelta createMemberDelta(PendingCommand pending, String nodeId) {
+        updateNodeStates();
+        DirectoryDelta delta = createDelta(pending, RangeDescriptor.SYSTEM_INTERVAL);
+        MemberRecord member = directory.findMember(nodeId);
+        return new DirectoryDelta(delta.cursor(), member == null ? List.of() : List.of(member), delta.routes(), delta.metadata());
+    }
+}

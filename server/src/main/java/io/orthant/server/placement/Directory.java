@@ -1,0 +1,213 @@
+package io.orthant.server.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import io.orthant.bitmap.IdInterval;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.orthant.server.transport.Transport;
+import java.util.TreeMap;
+
+import io.orthant.server.placement.PlacementMessages.Cursor;
+import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
+import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
+import io.orthant.server.placement.PlacementMessages.Metadata;
+import io.orthant.server.placement.PlacementMessages.RouteRecord;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * This node's copy of the members, routes and metadata. Every entry carries its own version, so any node can pass its
+ * entries to any other, and every change has a local sequence number, so that only the changes need to travel.
+ */
+final class Directory {
+    private record MemberEntry(MemberRecord record, long sequence) {}
+
+    private final NodeInfo self;
+    private final long bootId;
+    private final Transport transport;
+    private final RouteTable routes = new RouteTable(this::takeSequence);
+    private final Map<String, MemberEntry> members = new TreeMap<>();
+    private final List<Runnable> metadataListeners = new CopyOnWriteArrayList<>();
+    private Metadata metadata = new Metadata(0, Map.of());
+    private long sequence;
+
+    /** Rises with the changes that a restart cannot do without: members and metadata. */
+    private long membershipVersion;
+
+    private volatile List<NodeInfo> nodes = List.of();
+    private volatile Map<String, String> userMetadata = Map.of();
+
+    Directory(NodeInfo self, long bootId, Transport transport) {
+        this.self = self;
+        this.bootId = bootId;
+        this.transport = transport;
+        members.put(self.nodeId(), new MemberEntry(new MemberRecord(self, 0), 0));
+        nodes = List.of(self);
+    }
+
+    NodeInfo getSelf() {
+        return self;
+    }
+
+    long getBootId() {
+        return bootId;
+    }
+
+    RouteTable getRoutes() {
+        return routes;
+    }
+
+    long getSequence() {
+        return sequence;
+    }
+
+    long getMembershipVersion() {
+        return membershipVersion;
+    }
+
+    /** Returns the members that are not removed. Any thread may call it. */
+    List<NodeInfo> getNodes() {
+        return nodes;
+    }
+
+    /** Also finds a removed member. */
+    @Nullable
+    MemberRecord findMember(String nodeId) {
+        MemberEntry entry = members.get(nodeId);
+        return entry == null ? null : entry.record;
+    }
+
+    @Nullable
+    NodeInfo findNode(String nodeId) {
+        MemberRecord member = findMember(nodeId);
+        return member == null || isRemoved(nodeId) ? null : member.node();
+    }
+
+    /** Returns false for a node that the controller has reported as down; an unknown node may well be running. */
+    boolean mayBeRunning(String nodeId) {
+        MemberRecord member = findMember(nodeId);
+        return member == null || member.node().state().isRunning();
+    }
+
+    Metadata getMetadata() {
+        return metadata;
+    }
+
+    /** Any thread may call it. */
+    Map<String, String> getUserMetadata() {
+        return userMetadata;
+    }
+
+    /** Any thread may call it. */
+    void addMetadataListener(Runnable listener) {
+        metadataListeners.add(listener);
+    }
+
+    boolean isFounded() {
+        return metadata.values().containsKey(MetadataKeys.FOUNDED);
+    }
+
+    boolean isDraining(String nodeId) {
+        return MetadataKeys.DRAINING.equals(metadata.values().get(MetadataKeys.getNodeKey(nodeId)));
+    }
+
+    boolean isRemoved(String nodeId) {
+        return MetadataKeys.isRemovedValue(metadata.values().get(MetadataKeys.getNodeKey(nodeId)));
+    }
+
+    /** Returns the changes that the sender of {@code request} has not received from this process. */
+    DirectoryDelta createDelta(DirectoryRequest request) {
+        long afterSequence = request.cursor().bootId() == bootId ? request.cursor().sequence() : 0;
+        List<MemberRecord> changedMembers = new ArrayList<>();
+        List<RouteRecord> changedRoutes = List.of();
+        if (afterSequence < sequence) {
+            for (MemberEntry entry : members.values()) {
+                if (entry.sequence > afterSequence) {
+                    changedMembers.add(entry.record);
+                }
+            }
+            changedRoutes = routes.getRecordsAfter(afterSequence);
+        }
+        return new DirectoryDelta(
+                new Cursor(bootId, sequence), changedMembers, changedRoutes, findMetadataAfter(request.metadataVersion()));
+    }
+
+    DirectoryDelta createFullDelta() {
+        return createDelta(new DirectoryRequest(Cursor.NONE, 0));
+    }
+
+    /** Returns the routes of the system range and {@code interval}, and the metadata if it is newer than the version. */
+    DirectoryDelta createPartialDelta(IdInterval interval, long metadataVersion) {
+        return new DirectoryDelta(Cursor.NONE, List.of(), routes.getRecords(interval), findMetadataAfter(metadataVersion));
+    }
+
+    void mergeDelta(DirectoryDelta delta) {
+        mergeMembers(delta.members());
+        for (RouteRecord record : delta.routes()) {
+            routes.learnRoute(record.route().descriptor(), record.route().leaderNodeId(), record.term());
+        }
+        if (delta.metadata() != null) {
+            mergeMetadata(delta.metadata());
+        }
+    }
+
+    void mergeMembers(List<MemberRecord> records) {
+        long previousSequence = sequence;
+        for (MemberRecord record : records) {
+            NodeInfo node = record.node();
+            MemberRecord known = findMember(node.nodeId());
+            if (known != null && known.version() >= record.version()) {
+                continue;
+            }
+            members.put(node.nodeId(), new MemberEntry(record, takeSequence()));
+            boolean hasNewAddress = known == null || !known.node().address().equals(node.address());
+            if (hasNewAddress && !node.nodeId().equals(self.nodeId())) {
+                transport.setAddress(node.nodeId(), node.address());
+                membershipVersion++;
+            }
+        }
+        if (sequence != previousSequence) {
+            publishNodes();
+        }
+    }
+
+    void mergeMetadata(Metadata received) {
+        if (received.version() <= metadata.version()) {
+            return;
+        }
+        boolean hasChanged = !received.values().equals(metadata.values());
+        metadata = new Metadata(received.version(), new TreeMap<>(received.values()));
+        if (!hasChanged) {
+            return;
+        }
+        membershipVersion++;
+        publishNodes();
+        Map<String, String> userValues = new TreeMap<>();
+        received.values().forEach((key, value) -> {
+            if (key.startsWith(MetadataKeys.USER_PREFIX)) {
+                userValues.put(key.substring(MetadataKeys.USER_PREFIX.length()), value);
+            }
+        });
+        if (!userValues.equals(userMetadata)) {
+            userMetadata = Collections.unmodifiableMap(userValues);
+            metadataListeners.forEach(Runnable::run);
+        }
+    }
+
+    private @Nullable Metadata findMetadataAfter(long version) {
+        return metadata.version() > version ? metadata : null;
+    }
+
+    private void publishNodes() {
+        nodes = members.values().stream()
+                .map(entry -> entry.record.node())
+                .filter(node -> !isRemoved(node.nodeId()))
+                .toList();
+    }
+
+    private long takeSequence() {
+        return ++sequence;
+    }
+}

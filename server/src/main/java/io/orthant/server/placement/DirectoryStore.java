@@ -1,0 +1,148 @@
+package io.orthant.server.placement;
+
+import java.nio.ByteBuffer;
+import io.orthant.server.runtime.Environment;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.orthant.server.codec.RecordCodec;
+import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
+import io.orthant.server.runtime.Workers;
+
+import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
+import java.util.zip.CRC32C;
+
+/** Keeps the cluster ID and the directory on disk, so that a restart needs neither seeds nor the controller (I7). */
+final class DirectoryStore {
+    /** Whose data directory this is. Written once. */
+    public record Identity(long clusterId, String nodeId) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStore.class);
+    private static final String IDENTITY_FILE = "cluster-identity";
+    private static final String DIRECTORY_FILE = "cluster-directory";
+
+    /** A file is this version, a CRC-32C of the rest, and one record. */
+    private static final int FORMAT_VERSION = 1;
+
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final RecordCodec CODEC = new RecordCodec(List.of(Identity.class, DirectoryDelta.class));
+
+    /** Routes change often and are learned again within a round trip, so they are saved rarely. */
+    private static final long ROUTE_SAVE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Environment environment;
+    private final Directory directory;
+    private long savedSequence;
+    private long savedMembershipVersion;
+    private long savedAtNanos;
+    private boolean isSaving;
+
+    DirectoryStore(Environment environment, Directory directory) {
+        this.environment = environment;
+        this.directory = directory;
+    }
+
+    /** Loads the directory and returns the cluster ID, or 0 if this node has to join. Blocks; only for the start. */
+    long load() {
+        if (!(readRecord(IDENTITY_FILE) instanceof Identity identity)) {
+            return 0;
+        }
+        if (!identity.nodeId().equals(environment.nodeId())) {
+            throw new IllegalStateException("the data directory belongs to node " + identity.nodeId() + ", not to "
+                    + environment.nodeId());
+        }
+        if (readRecord(DIRECTORY_FILE) instanceof DirectoryDelta delta) {
+            directory.mergeDelta(delta);
+        }
+        markSaved();
+        return identity.clusterId();
+    }
+
+    /** Saves the directory and then the cluster ID. */
+    void saveIdentity(long clusterId, Runnable onDurable) {
+        DirectoryDelta delta = directory.createFullDelta();
+        markSaved();
+        environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
+            try {
+                writeRecord(DIRECTORY_FILE, delta);
+                writeRecord(IDENTITY_FILE, new Identity(clusterId, environment.nodeId()));
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot save the cluster ID", e);
+            }
+            environment.loop().execute(onDurable);
+        });
+    }
+
+    void saveIfChanged() {
+        boolean areRoutesDue = directory.getSequence() != savedSequence
+                && environment.loop().getNanoTime() - savedAtNanos >= ROUTE_SAVE_NANOS;
+        if (isSaving || (!areRoutesDue && directory.getMembershipVersion() == savedMembershipVersion)) {
+            return;
+        }
+        isSaving = true;
+        DirectoryDelta delta = directory.createFullDelta();
+        markSaved();
+        environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
+            boolean isSaved = tryWriteDirectory(delta);
+            environment.loop().execute(() -> {
+                isSaving = false;
+                savedSequence = isSaved ? savedSequence : -1;
+            });
+        });
+    }
+
+    private boolean tryWriteDirectory(DirectoryDelta delta) {
+        try {
+            writeRecord(DIRECTORY_FILE, delta);
+            return true;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot save {}; will retry: {}", DIRECTORY_FILE, e.toString());
+            return false;
+        }
+    }
+
+    private void markSaved() {
+        savedSequence = directory.getSequence();
+        savedMembershipVersion = directory.getMembershipVersion();
+        savedAtNanos = environment.loop().getNanoTime();
+    }
+
+    private void writeRecord(String name, Record value) throws IOException {
+        byte[] body = CODEC.encode(value);
+        ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.length)
+                .putInt(FORMAT_VERSION)
+                .putInt(computeChecksum(ByteBuffer.wrap(body)))
+                .put(body);
+        environment.disk().replaceFile(name, content.array());
+    }
+
+    /** Returns null for a missing or damaged file; other nodes have everything that it held. */
+    private @Nullable Record readRecord(String name) {
+        byte[] bytes;
+        try {
+            bytes = environment.disk().readFile(name);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + name, e);
+        }
+        if (bytes == null) {
+            return null;
+        }
+        ByteBuffer content = ByteBuffer.wrap(bytes);
+        if (bytes.length < HEADER_BYTES
+                || content.getInt() != FORMAT_VERSION
+                || content.getInt() != computeChecksum(content.slice())) {
+            LOGGER.warn("Ignoring {}: it is damaged, or not of format version {}", name, FORMAT_VERSION);
+            return null;
+        }
+        return CODEC.decode(content);
+    }
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

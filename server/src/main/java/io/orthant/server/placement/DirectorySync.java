@@ -1,0 +1,211 @@
+package io.orthant.server.placement;
+
+import io.orthant.server.runtime.Environment;
+import io.orthant.bitmap.IdInterval;
+import java.util.List;
+import io.orthant.raft.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+
+import io.orthant.server.placement.PlacementMessages.Cursor;
+import io.orthant.server.placement.PlacementMessages.DirectoryReply;
+import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
+import io.orthant.server.placement.PlacementMessages.NodeReport;
+import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.RouteRequest;
+import io.orthant.server.transport.Transport.Lane;
+
+/**
+ * Reports to the controller, which answers with the directory's changes. While it does not answer, this node pulls the
+ * changes from a peer instead, and so also learns of a new controller.
+ */
+final class DirectorySync {
+    private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Keeps the controller below 500 reports per second, about a tenth of a small core. */
+    private static final long PERIOD_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** Before founding has finished, every second of delay is a second of the cluster's start. */
+    private static final long MIN_FOUNDING_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** After a local change, a report follows with this delay, so that changes share it. */
+    private static final long CHANGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A report lists every range that the node leads, so larger reports follow each other more slowly. */
+    private static final long CHANGE_DELAY_NANOS_PER_RANGE = TimeUnit.MICROSECONDS.toNanos(200);
+
+    /** A new peer sends its whole directory, so a peer that answers is kept for this many pulls. */
+    private static final int PULLS_PER_PEER = 10;
+
+    private static final long REFRESH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A refresh of more routes than this is rate-limited in proportion. */
+    private static final int ROUTES_PER_REFRESH_PERIOD = 200;
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Directory directory;
+    private final Membership membership;
+    private final Supplier<List<RangeReport>> rangeReports;
+    private Cursor controllerCursor = Cursor.NONE;
+    private Cursor peerCursor = Cursor.NONE;
+    private @Nullable String peerNodeId;
+    private int remainingPeerPulls;
+    private boolean hasPeerAnswered;
+    private int unansweredPeriodCount;
+    private int reportedRangeCount;
+    private boolean isReportScheduled;
+    private @Nullable IdInterval pendingRefresh;
+    private boolean isRefreshScheduled;
+
+    DirectorySync(
+            Environment environment,
+            Transport transport,
+            Directory directory,
+            Membership membership,
+            Supplier<List<RangeReport>> rangeReports) {
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        this.membership = membership;
+        this.rangeReports = rangeReports;
+    }
+
+    static long getReportPeriodNanos(int nodeCount) {
+        return Math.max(MIN_PERIOD_NANOS, nodeCount * PERIOD_NANOS_PER_NODE);
+    }
+
+    void start() {
+        transport.register(DirectoryReply.class, this::handleReply);
+        transport.register(
+                DirectoryRequest.class,
+                (sender, request) -> transport.send(sender, Lane.INTERACTIVE, new DirectoryReply(directory.createDelta(request), false)));
+        transport.register(RouteRequest.class, (sender, request) -> sendRoutes(sender, request.interval()));
+        environment.loop().execute(this::runPeriod);
+    }
+
+    boolean isControllerReachable() {
+        return unansweredPeriodCount <= 2;
+    }
+
+    /** Sends {@code message} to the controller; while that is unknown or silent, to every node that could be it. */
+    void sendToController(Record message) {
+        Route route = directory.getRoutes().findSystemRoute();
+        if (route == null) {
+            return;
+        }
+        String leaderNodeId = route.leaderNodeId();
+        if (leaderNodeId != null && unansweredPeriodCount <= 1 && transport.send(leaderNodeId, Lane.INTERACTIVE, message)) {
+            return;
+        }
+        for (Member member : route.descriptor().configuration().members()) {
+            transport.send(member.nodeId(), Lane.INTERACTIVE, message);
+        }
+    }
+
+    /** Sends the routes of the system range and of {@code interval}. */
+    void sendRoutes(String nodeId, IdInterval interval) {
+        transport.send(nodeId, Lane.INTERACTIVE, new DirectoryReply(directory.createPartialDelta(interval, Long.MAX_VALUE), false));
+    }
+
+    void scheduleReport() {
+        if (!isReportScheduled) {
+            isReportScheduled = true;
+            environment.loop().schedule(CHANGE_DELAY_NANOS + reportedRangeCount * CHANGE_DELAY_NANOS_PER_RANGE, () -> {
+                isReportScheduled = false;
+                sendReport();
+            });
+        }
+    }
+
+    void requestRefresh(IdInterval interval) {
+        if (interval.isEmpty()) {
+            return;
+        }
+        IdInterval pending = pendingRefresh == null ? interval : pendingRefresh;
+        pendingRefresh = new IdInterval(
+                Math.min(pending.firstId(), interval.firstId()), Math.max(pending.lastId(), interval.lastId()));
+        if (!isRefreshScheduled) {
+            sendRefresh();
+        }
+    }
+
+    private void runPeriod() {
+        int nodeCount = directory.getNodes().size();
+        long periodNanos = directory.isFounded()
+                ? getReportPeriodNanos(nodeCount)
+                : Math.max(MIN_FOUNDING_PERIOD_NANOS, nodeCount * PERIOD_NANOS_PER_NODE);
+        // The jitter keeps nodes that started together from reporting together.
+        environment.loop().schedule(environment.random().nextLong(periodNanos * 9 / 10, periodNanos), this::runPeriod);
+        if (membership.hasJoined()) {
+            unansweredPeriodCount = Math.min(unansweredPeriodCount + 1, Short.MAX_VALUE);
+            sendReport();
+            if (!isControllerReachable()) {
+                pullFromPeer();
+            }
+        }
+    }
+
+    private void sendReport() {
+        if (membership.hasJoined()) {
+            List<RangeReport> ranges = rangeReports.get();
+            reportedRangeCount = ranges.size();
+            sendToController(new NodeReport(
+                    directory.getSelf(),
+                    directory.getBootId(),
+                    membership.hasJoinedEmpty(),
+                    ranges,
+                    new DirectoryRequest(controllerCursor, directory.getMetadata().version())));
+        }
+    }
+
+    private void pullFromPeer() {
+        if (peerNodeId == null || !hasPeerAnswered || remainingPeerPulls == 0) {
+            peerNodeId = pickRandom(directory.getNodes()).nodeId();
+            remainingPeerPulls = peerNodeId.equals(environment.nodeId()) ? 1 : PULLS_PER_PEER;
+        }
+        remainingPeerPulls--;
+        hasPeerAnswered = false;
+        transport.send(peerNodeId, Lane.INTERACTIVE, new DirectoryRequest(peerCursor, directory.getMetadata().version()));
+    }
+
+    private void handleReply(String senderNodeId, DirectoryReply reply) {
+        Route previous = directory.getRoutes().findSystemRoute();
+        directory.mergeDelta(reply.delta());
+        Cursor cursor = reply.delta().cursor();
+        if (reply.isFromController()) {
+            unansweredPeriodCount = 0;
+            controllerCursor = cursor.equals(Cursor.NONE) ? controllerCursor : cursor;
+            return;
+        }
+        if (senderNodeId.equals(peerNodeId) && !cursor.equals(Cursor.NONE)) {
+            hasPeerAnswered = true;
+            peerCursor = cursor;
+        }
+        if (!Objects.equals(previous, directory.getRoutes().findSystemRoute())) {
+            scheduleReport();
+        }
+    }
+
+    /** Asks a member of a stale route, and any node, in case the range has left all the members that are known here. */
+    private void sendRefresh() {
+        IdInterval interval = pendingRefresh;
+        pendingRefresh = null;
+        List<Route> routes = interval == null ? List.of() : directory.getRoutes().getRoutes(interval);
+        isRefreshScheduled = !routes.isEmpty();
+        if (interval == null || routes.isEmpty()) {
+            return;
+        }
+        RouteRequest request = new RouteRequest(interval);
+        transport.send(pickRandom(pickRandom(routes).descriptor().configuration().members()).nodeId(), Lane.INTERACTIVE, request);
+        transport.send(pickRandom(directory.getNodes()).nodeId(), Lane.INTERACTIVE, request);
+        environment.loop().schedule(REFRESH_PERIOD_NANOS * Math.ceilDiv(routes.size(), ROUTES_PER_REFRESH_PERIOD), this::sendRefresh);
+    }
+
+    private <T> T pickRandom(List<T> values) {
+        return values.get(environment.random().nextInt(values.size()));
+    }
+}

@@ -1,0 +1,261 @@
+package io.orthant.server.placement;
+
+import java.util.concurrent.CompletableFuture;
+import io.orthant.server.runtime.Environment;
+import java.util.List;
+import io.orthant.server.replica.LocalReplicas;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+import java.util.TreeSet;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
+import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
+import io.orthant.server.placement.PlacementMessages.Invitation;
+import io.orthant.server.placement.PlacementMessages.JoinReply;
+import io.orthant.server.placement.PlacementMessages.JoinRequest;
+import io.orthant.server.transport.Transport.Lane;
+
+/**
+ * Gets this node a cluster ID: from its disk, from any member, or by founding. Only an explicit request founds, so a
+ * node that has lost its disk can never start a second cluster.
+ */
+final class Membership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+    private static final long JOIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The first member to answer suffices, so a long seed list is tried a few at a time. */
+    private static final int SEEDS_PER_ATTEMPT = 3;
+
+    /** How long founding waits for seeds that do not answer. */
+    private static final long SEED_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Longer than the controller takes to mark a node as down, so that a node may return empty at a new address. */
+    private static final long CONFLICT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** A request to found, while it waits for the seeds' answers. */
+    private record SeedCheck(Set<String> silentSeeds, long deadlineNanos, CompletableFuture<Void> result) {}
+
+    private final Environment environment;
+    private final Transport transport;
+    private final LocalReplicas replicas;
+    private final Directory directory;
+    private final DirectoryStore store;
+    private final List<String> seedAddresses;
+    private long clusterId;
+    private boolean isSavingIdentity;
+    private boolean hasJoinedEmpty;
+    private int nextSeedIndex;
+    private @Nullable SeedCheck seedCheck;
+    private @Nullable Long firstConflictNanos;
+
+    Membership(
+            Environment environment,
+            Transport transport,
+            LocalReplicas replicas,
+            Directory directory,
+            DirectoryStore store,
+            List<String> seedAddresses) {
+        this.environment = environment;
+        this.transport = transport;
+        this.replicas = replicas;
+        this.directory = directory;
+        this.store = store;
+        this.seedAddresses = seedAddresses.stream()
+                .filter(address -> !address.equals(directory.getSelf().address()))
+                .toList();
+    }
+
+    void start() {
+        transport.register(JoinRequest.class, (sender, request) -> handleJoinRequest(request));
+        transport.register(JoinReply.class, this::handleJoinReply);
+        transport.register(Invitation.class, (sender, invitation) -> handleInvitation(invitation));
+        transport.register(DuplicateNodeNotice.class, (sender, notice) -> {
+            if (notice.bootId() == directory.getBootId()) {
+                stopAsDuplicate(notice.conflictingAddress());
+            }
+        });
+        clusterId = store.load();
+        if (clusterId != 0) {
+            transport.setClusterId(clusterId);
+        }
+        nextSeedIndex = environment.random().nextInt(Math.max(1, seedAddresses.size()));
+        contactSeeds();
+    }
+
+    boolean hasJoined() {
+        return clusterId != 0;
+    }
+
+    boolean hasJoinedEmpty() {
+        return hasJoinedEmpty;
+    }
+
+    /** Completes once this node belongs to a cluster whose founding can be finished. */
+    CompletableFuture<Void> foundCluster() {
+        if (directory.isFounded()) {
+            return CompletableFuture.failedFuture(createConflict("node " + environment.nodeId()));
+        }
+        if (seedCheck == null) {
+            long deadlineNanos = environment.loop().getNanoTime() + SEED_CHECK_NANOS;
+            seedCheck = new SeedCheck(new TreeSet<>(seedAddresses), deadlineNanos, new CompletableFuture<>());
+            SeedCheck check = seedCheck;
+            advanceSeedCheck(check);
+            return check.result;
+        }
+        return seedCheck.result;
+    }
+
+    /** Lets a member that has lost its disk find the cluster again, also if it has no seeds. */
+    void inviteNode(String nodeId) {
+        transport.send(nodeId, Lane.INTERACTIVE, new Invitation(nodeId, directory.getSelf().address()));
+    }
+
+    private boolean knowsSystemRange() {
+        return directory.getRoutes().findSystemRoute() != null;
+    }
+
+    /** Ends once founding has finished, or this node has joined a finished cluster. */
+    private void contactSeeds() {
+        if (hasJoined() && knowsSystemRange() && directory.isFounded()) {
+            return;
+        }
+        boolean isMember = hasJoined() && knowsSystemRange();
+        for (int i = 0; i < Math.min(SEEDS_PER_ATTEMPT, seedAddresses.size()); i++) {
+            nextSeedIndex = (nextSeedIndex + 1) % seedAddresses.size();
+            String address = seedAddresses.get(nextSeedIndex);
+            if (!isMember) {
+                requestJoin(address);
+            } else if (directory.getNodes().stream().noneMatch(node -> node.address().equals(address))) {
+                // A seed may have no seeds of its own.
+                transport.sendToAddress(address, new Invitation(null, directory.getSelf().address()));
+            }
+        }
+        environment.loop().schedule(JOIN_PERIOD_NANOS, this::contactSeeds);
+    }
+
+    private void requestJoin(String address) {
+        transport.sendToAddress(address, new JoinRequest(directory.getSelf(), address));
+    }
+
+    private void handleInvitation(Invitation invitation) {
+        if (!(hasJoined() && knowsSystemRange())
+                && (invitation.nodeId() == null || invitation.nodeId().equals(environment.nodeId()))) {
+            requestJoin(invitation.seedAddress());
+        }
+    }
+
+    private void handleJoinRequest(JoinRequest request) {
+        NodeInfo joiner = request.node();
+        NodeInfo known = joiner.nodeId().equals(environment.nodeId()) ? directory.getSelf() : directory.findNode(joiner.nodeId());
+        String conflictingAddress = null;
+        if (known != null && known.state().isRunning() && !known.address().equals(joiner.address())) {
+            conflictingAddress = known.address();
+            // The joiner's connection has just told the transport its own address for this node ID.
+            transport.setAddress(known.nodeId(), known.address());
+        }
+        boolean admits = hasJoined() && knowsSystemRange() && conflictingAddress == null;
+        DirectoryDelta delta = admits ? directory.createFullDelta() : null;
+        boolean isFounding = seedCheck != null || isSavingIdentity;
+        transport.sendToAddress(
+                joiner.address(), new JoinReply(request.seedAddress(), clusterId, isFounding, conflictingAddress, delta));
+    }
+
+    private void handleJoinReply(String senderNodeId, JoinReply reply) {
+        if (reply.conflictingAddress() != null) {
+            handleConflict(reply.conflictingAddress());
+        } else if (reply.directory() != null && !isSavingIdentity && (!hasJoined() || reply.clusterId() == clusterId)) {
+            directory.mergeDelta(reply.directory());
+            if (!hasJoined()) {
+                hasJoinedEmpty = true;
+                adoptClusterId(reply.clusterId(), () -> LOGGER.info("Joined the cluster through node {}", senderNodeId));
+            }
+        }
+        SeedCheck check = seedCheck;
+        if (check == null) {
+            return;
+        }
+        if (reply.clusterId() != 0 && reply.clusterId() != clusterId && reply.directory() == null) {
+            endSeedCheck(check, createConflict("seed " + reply.seedAddress()));
+        } else if (!reply.isFounding() || senderNodeId.compareTo(environment.nodeId()) >= 0) {
+            check.silentSeeds.remove(reply.seedAddress());
+        } else {
+            // Of two nodes that are asked to found at once, the one with the lower ID does; this one joins it.
+            seedCheck = new SeedCheck(check.silentSeeds, environment.loop().getNanoTime() + SEED_CHECK_NANOS, check.result);
+        }
+    }
+
+    private void handleConflict(String conflictingAddress) {
+        long now = environment.loop().getNanoTime();
+        if (hasJoined() || isSavingIdentity) {
+            return;
+        }
+        if (firstConflictNanos == null) {
+            firstConflictNanos = now;
+            LOGGER.warn("Node ID {} is in use at {}; waiting for that node to stop", environment.nodeId(), conflictingAddress);
+        } else if (now - firstConflictNanos > CONFLICT_TIMEOUT_NANOS) {
+            stopAsDuplicate(conflictingAddress);
+        }
+    }
+
+    private void stopAsDuplicate(String conflictingAddress) {
+        environment
+                .fatalErrorHandler()
+                .accept(new IllegalStateException("node ID " + environment.nodeId() + " is in use by the running node at "
+                        + conflictingAddress + "; give this node another ID and an empty data directory"));
+    }
+
+    private void advanceSeedCheck(SeedCheck check) {
+        boolean hasWaited = check.silentSeeds.isEmpty() || environment.loop().getNanoTime() - check.deadlineNanos >= 0;
+        if (directory.isFounded()) {
+            endSeedCheck(check, createConflict("a seed"));
+        } else if (hasJoined() && knowsSystemRange()) {
+            endSeedCheck(check, null);
+        } else if (hasWaited && !isSavingIdentity && replicas.isStarted()) {
+            Runnable createRanges = () -> replicas.foundCluster(() -> endSeedCheck(check, null));
+            if (!replicas.getReplicas().isEmpty()) {
+                endSeedCheck(check, createConflict("the data directory of node " + environment.nodeId()));
+            } else if (hasJoined()) {
+                // An earlier attempt ended between saving the cluster ID and creating the ranges.
+                createRanges.run();
+            } else {
+                adoptClusterId(environment.random().nextLong(1, Long.MAX_VALUE), createRanges);
+            }
+        } else {
+            check.silentSeeds.forEach(this::requestJoin);
+            environment.loop().schedule(JOIN_PERIOD_NANOS / 2, () -> {
+                if (seedCheck != null && seedCheck.result == check.result) {
+                    advanceSeedCheck(seedCheck);
+                }
+            });
+        }
+    }
+
+    private void endSeedCheck(SeedCheck check, @Nullable OrthantException failure) {
+        seedCheck = null;
+        if (failure == null) {
+            check.result.complete(null);
+        } else {
+            check.result.completeExceptionally(failure);
+        }
+    }
+
+    private void adoptClusterId(long newClusterId, Runnable onDurable) {
+        isSavingIdentity = true;
+        store.saveIdentity(newClusterId, () -> {
+            isSavingIdentity = false;
+            clusterId = newClusterId;
+            transport.setClusterId(newClusterId);
+            onDurable.run();
+        });
+    }
+
+    private static OrthantException createConflict(String owner) {
+        return new OrthantException(ErrorCode.CONFLICT, owner + " already belongs to a cluster; init is needed only once");
+    }
+}

@@ -1,0 +1,32 @@
+package io.orthant.server.placement;
+
+import org.jspecify.annotations.Nullable;
+
+/** The layout of the system range's string map. It is stored, so a change needs a migration. */
+final class MetadataKeys {
+    /** Present once every range has its first full set of voters. */
+    static final String FOUNDED = "founded";
+
+    /** Precedes the keys of {@link ClusterAdmin#putMetadata}. */
+    static final String USER_PREFIX = "user/";
+
+    /** The value of a node's key during and after a drain. */
+    static final String DRAINING = "draining";
+
+    private static final String REMOVED_PREFIX = "removed:";
+
+    private MetadataKeys() {}
+
+    static String getNodeKey(String nodeId) {
+        return "node/" + nodeId;
+    }
+
+    /** Returns the value of a removed node's key. The boot ID tells that process from a new node of the same name. */
+    static String getRemovedValue(long bootId) {
+        return REMOVED_PREFIX + bootId;
+    }
+
+    static boolean isRemovedValue(@Nullable String value) {
+        return value != null && value.startsWith(REMOVED_PREFIX);
+    }
+}

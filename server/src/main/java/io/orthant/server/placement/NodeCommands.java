@@ -1,0 +1,121 @@
+package io.orthant.server.placement;
+
+import io.orthant.server.placement.policy.ClusterModel;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.placement.CommandQueue.PendingCommand;
+
+/** The admin commands that change the metadata. Each method advances one and returns whether it has ended. */
+final class NodeCommands {
+    /** Every node holds all entries, and each change sends them all. */
+    private static final int MAX_USER_METADATA_ENTRIES = 2048;
+
+    private final Directory directory;
+    private final NodeTracker nodes;
+    private final RangeTracker ranges;
+    private final MetadataWriter writer;
+    private int expectedNodeCount = Integer.MAX_VALUE;
+
+    NodeCommands(Directory directory, NodeTracker nodes, RangeTracker ranges, MetadataWriter writer) {
+        this.directory = directory;
+        this.nodes = nodes;
+        this.ranges = ranges;
+        this.writer = writer;
+    }
+
+    /** Before all expected nodes have joined, replicas would be chosen without knowing all zones. */
+    boolean mayAddReplicas() {
+        return directory.isFounded() || nodes.countActiveNodes() >= expectedNodeCount;
+    }
+
+    boolean finishFounding(AdminCommand.FinishFounding command) {
+        expectedNodeCount = command.expectedNodeCount();
+        return directory.isFounded();
+    }
+
+    /** Runs without a pending command too, so that nodes which join after init has timed out complete the founding. */
+    void markFoundedIfReplicated() {
+        if (directory.isFounded() || !mayAddReplicas()) {
+            return;
+        }
+        int voterCount = Math.min(ClusterModel.MAX_REPLICAS, nodes.countActiveNodes());
+        List<Route> routes = directory.getRoutes().getRoutesWithSystem();
+        boolean isReplicated = routes.stream().map(ranges::findCurrent).allMatch(range -> range != null
+                && range.assignment == null
+                && range.info.inSyncNodeIds().size() >= voterCount);
+        if (isReplicated && routes.size() > 1) {
+            writer.tryPut(MetadataKeys.FOUNDED, "true", () -> {});
+        }
+    }
+
+    boolean putMetadata(PendingCommand pending, AdminCommand.PutMetadata command) {
+        Map<String, String> values = directory.getUserMetadata();
+        if (pending.completedWriteCount == 0
+                && command.value() != null
+                && values.size() >= MAX_USER_METADATA_ENTRIES
+                && !values.containsKey(command.key())) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED, "the cluster holds at most " + MAX_USER_METADATA_ENTRIES + " metadata entries");
+        }
+        return writeOnce(pending, 0, MetadataKeys.USER_PREFIX + command.key(), command.value());
+    }
+
+    boolean resumeNode(PendingCommand pending, AdminCommand.Resume command) {
+        requireMember(command.nodeId());
+        return writeOnce(pending, 0, MetadataKeys.getNodeKey(command.nodeId()), null);
+    }
+
+    boolean drainNode(PendingCommand pending, AdminCommand.Drain command) {
+        String nodeId = command.nodeId();
+        String key = MetadataKeys.getNodeKey(nodeId);
+        if (directory.isRemoved(nodeId)) {
+            return true;
+        }
+        requireMember(nodeId);
+        if (pending.completedWriteCount == 0 && !writer.isWriting()) {
+            requireSpareNodes(nodeId);
+        }
+        if (!writeOnce(pending, 0, key, MetadataKeys.DRAINING)) {
+            return false;
+        }
+        if (!directory.isDraining(nodeId)) {
+            throw new OrthantException(ErrorCode.CONFLICT, "node " + nodeId + " was resumed during the drain");
+        }
+        return !ranges.findNodesWithReplicas().contains(nodeId)
+                && (!command.removesNode() || writeOnce(pending, 1, key, MetadataKeys.getRemovedValue(nodes.getBootId(nodeId))));
+    }
+
+    /** A drain never lowers the number of replicas. */
+    private void requireSpareNodes(String nodeId) {
+        List<NodeInfo> members = directory.getNodes();
+        long remainingCount = members.stream()
+                .filter(node -> !node.nodeId().equals(nodeId) && !directory.isDraining(node.nodeId()))
+                .filter(node -> node.state() != NodeState.DEAD)
+                .count();
+        int replicaCount = Math.min(ClusterModel.MAX_REPLICAS, members.size());
+        if (remainingCount < replicaCount && ranges.findNodesWithReplicas().contains(nodeId)) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "without node " + nodeId + ", " + remainingCount + " nodes would remain for " + replicaCount
+                            + " replicas; add a node first");
+        }
+    }
+
+    private void requireMember(String nodeId) {
+        if (directory.findMember(nodeId) == null) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, "node_id " + nodeId + " is not a member of the cluster");
+        }
+    }
+
+    /** Performs the command's write number {@code writeIndex} and returns whether it is acknowledged. */
+    private boolean writeOnce(PendingCommand pending, int writeIndex, String key, @Nullable String value) {
+        if (pending.completedWriteCount == writeIndex) {
+            writer.tryPut(key, value, () -> pending.completedWriteCount++);
+        }
+        return pending.completedWriteCount > writeIndex;
+    }
+}

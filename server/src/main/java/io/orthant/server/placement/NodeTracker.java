@@ -1,0 +1,188 @@
+package io.orthant.server.placement;
+
+import java.util.ArrayList;
+import io.orthant.server.runtime.Environment;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.orthant.server.placement.policy.NodeFacts;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+
+import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
+import io.orthant.server.placement.PlacementMessages.NodeReport;
+import io.orthant.server.placement.policy.NodeFacts.Condition;
+
+/** The controller's view of which nodes are alive. It publishes their states through the directory. */
+final class NodeTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
+
+    /** Longer than a garbage collection or a short pause. */
+    private static final long MIN_DOWN_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int DOWN_REPORT_PERIODS = 4;
+
+    /** Longer than a restart, so that a rolling restart copies no data. */
+    private static final long DEAD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** How long a node that has started or lost a leadership gets no new one. Each relapse doubles it. */
+    private static final long MIN_LEADER_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long MAX_LEADER_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(80);
+
+    private static final class NodeEntry {
+        long bootId;
+        long lastReportNanos;
+        long leaderBackoffNanos;
+        long leaderBackoffEndNanos;
+
+        /** A report with this node's ID from another address, while this node still counts as running. */
+        @Nullable
+        NodeReport conflictingReport;
+    }
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Directory directory;
+    private final Map<String, NodeEntry> entries = new HashMap<>();
+    private final long startNanos;
+    private long lastMemberVersion;
+
+    NodeTracker(Environment environment, Transport transport, Directory directory, long term) {
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        startNanos = environment.loop().getNanoTime();
+        lastMemberVersion = term << Integer.SIZE;
+        // New versions replace whatever the previous controller published after this node last heard from it.
+        publishNodes(directory.getNodes());
+    }
+
+    long getDownNanos() {
+        return Math.max(MIN_DOWN_NANOS, DOWN_REPORT_PERIODS * DirectorySync.getReportPeriodNanos(directory.getNodes().size()));
+    }
+
+    long getBootId(String nodeId) {
+        return getEntry(nodeId).bootId;
+    }
+
+    /** Returns false if the report comes from a second process with the ID of a running node. */
+    boolean acceptReport(NodeReport report) {
+        NodeInfo node = report.node();
+        NodeEntry entry = getEntry(node.nodeId());
+        NodeInfo known = directory.findNode(node.nodeId());
+        if (known != null && known.state().isRunning() && !known.address().equals(node.address())) {
+            entry.conflictingReport = report;
+            return false;
+        }
+        NodeReport conflicting = entry.conflictingReport;
+        entry.conflictingReport = null;
+        if (conflicting != null && !conflicting.node().address().equals(node.address())) {
+            LOGGER.warn("Refusing a second node {} at {}", node.nodeId(), conflicting.node().address());
+            transport.sendToAddress(conflicting.node().address(), new DuplicateNodeNotice(conflicting.bootId(), node.address()));
+            transport.setAddress(node.nodeId(), node.address());
+        }
+        boolean isBack = known != null && !known.state().isRunning();
+        if (isBack || (entry.bootId != 0 && entry.bootId != report.bootId())) {
+            backOffLeadership(node.nodeId());
+        }
+        entry.bootId = report.bootId();
+        entry.lastReportNanos = environment.loop().getNanoTime();
+        NodeInfo current = node.withState(known == null || isBack ? NodeState.UP : known.state());
+        if (!current.equals(known) && !directory.isRemoved(node.nodeId())) {
+            LOGGER.info("Node {} is up at {}", node.nodeId(), node.address());
+            publishNodes(List.of(current));
+        }
+        return true;
+    }
+
+    void backOffLeadership(String nodeId) {
+        NodeEntry entry = getEntry(nodeId);
+        long now = environment.loop().getNanoTime();
+        long sinceEndNanos = now - entry.leaderBackoffEndNanos;
+        if (sinceEndNanos >= 0) {
+            boolean isRelapse = sinceEndNanos < 2 * entry.leaderBackoffNanos;
+            entry.leaderBackoffNanos =
+                    isRelapse ? Math.min(2 * entry.leaderBackoffNanos, MAX_LEADER_BACKOFF_NANOS) : MIN_LEADER_BACKOFF_NANOS;
+        }
+        entry.leaderBackoffEndNanos = now + entry.leaderBackoffNanos;
+    }
+
+    /** Time in which the controller itself did not run is no evidence against other nodes. */
+    void excusePause(long pauseNanos) {
+        long now = environment.loop().getNanoTime();
+        entries.values().forEach(entry -> entry.lastReportNanos += Math.min(pauseNanos, now - entry.lastReportNanos));
+    }
+
+    /** Publishes every state that has changed; {@code hasReplicas} tells a draining node from a drained one. */
+    void updateStates(Predicate<String> hasReplicas) {
+        List<NodeInfo> changed = new ArrayList<>();
+        long now = environment.loop().getNanoTime();
+        long downNanos = getDownNanos();
+        for (NodeInfo node : directory.getNodes()) {
+            long silenceNanos = now - getEntry(node.nodeId()).lastReportNanos;
+            NodeState state = node.state();
+            if (silenceNanos > DEAD_NANOS) {
+                state = NodeState.DEAD;
+            } else if (state.isRunning() && silenceNanos > downNanos) {
+                state = NodeState.DOWN;
+            } else if (state.isRunning() && directory.isDraining(node.nodeId())) {
+                state = hasReplicas.test(node.nodeId()) ? NodeState.DRAINING : NodeState.DRAINED;
+            } else if (state.isRunning()) {
+                state = NodeState.UP;
+            }
+            if (state != node.state()) {
+                LOGGER.info("Node {} is {}", node.nodeId(), state);
+                changed.add(node.withState(state));
+            }
+        }
+        publishNodes(changed);
+    }
+
+    Condition getCondition(String nodeId) {
+        NodeInfo node = directory.findNode(nodeId);
+        if (node == null) {
+            boolean isOverdue = environment.loop().getNanoTime() - startNanos > DEAD_NANOS;
+            return isOverdue || directory.isRemoved(nodeId) ? Condition.DEAD : Condition.DOWN;
+        }
+        if (node.state() == NodeState.DEAD) {
+            return Condition.DEAD;
+        }
+        if (directory.isDraining(nodeId)) {
+            return Condition.DRAINING;
+        }
+        return node.state().isRunning() ? Condition.ACTIVE : Condition.DOWN;
+    }
+
+    NodeFacts getFacts(String nodeId, int usedMoveSlots) {
+        NodeInfo node = directory.findNode(nodeId);
+        boolean acceptsLeadership = environment.loop().getNanoTime() - getEntry(nodeId).leaderBackoffEndNanos >= 0;
+        return new NodeFacts(nodeId, node == null ? "" : node.zone(), getCondition(nodeId), acceptsLeadership, usedMoveSlots);
+    }
+
+    int countActiveNodes() {
+        return (int) directory.getNodes().stream()
+                .filter(node -> getCondition(node.nodeId()) == Condition.ACTIVE)
+                .count();
+    }
+
+    private NodeEntry getEntry(String nodeId) {
+        return entries.computeIfAbsent(nodeId, ignored -> {
+            NodeEntry entry = new NodeEntry();
+            entry.lastReportNanos = environment.loop().getNanoTime();
+            entry.leaderBackoffEndNanos = entry.lastReportNanos;
+            return entry;
+        });
+    }
+
+    private void publishNodes(List<NodeInfo> nodes) {
+        List<MemberRecord> records = new ArrayList<>();
+        nodes.forEach(node -> records.add(new MemberRecord(node, ++lastMemberVersion)));
+        directory.mergeMembers(records);
+    }
+}

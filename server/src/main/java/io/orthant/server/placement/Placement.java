@@ -1,0 +1,131 @@
+package io.orthant.server.placement;
+
+import io.orthant.server.runtime.Environment;
+import java.util.List;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.LocalReplicas;
+import org.jspecify.annotations.Nullable;
+import io.orthant.server.replica.RangeDescriptor;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+
+import io.orthant.server.placement.PlacementMessages.AdminRequest;
+import io.orthant.server.placement.PlacementMessages.NodeReport;
+import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.SurveyReply;
+import io.orthant.server.placement.PlacementMessages.SurveyRequest;
+import io.orthant.server.transport.Transport.Lane;
+
+/** Wires one node's part of this package, and runs the controller while the node leads the system range. */
+public final class Placement {
+    /** Bounds the delay before a changed member list is saved, and before a new leader becomes the controller. */
+    private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Environment environment;
+    private final Transport transport;
+    private final LocalReplicas replicas;
+    private final PlacementOptions options;
+    private final Directory directory;
+    private final DirectoryStore store;
+    private final Membership membership;
+    private final ReplicaMonitor monitor;
+    private final DirectorySync sync;
+    private final RangeSurveyor surveyor;
+    private final AdminClient admin;
+    private final DirectoryView view;
+    private @Nullable Controller controller;
+
+    public Placement(Environment environment, Transport transport, LocalReplicas replicas, PlacementOptions options) {
+        this.environment = environment;
+        this.transport = transport;
+        this.replicas = replicas;
+        this.options = options;
+        NodeInfo self = new NodeInfo(environment.nodeId(), options.address(), options.httpUrl(), options.zone(), NodeState.UP);
+        directory = new Directory(self, environment.random().nextLong(1, Long.MAX_VALUE), transport);
+        store = new DirectoryStore(environment, directory);
+        membership = new Membership(environment, transport, replicas, directory, store, options.seedAddresses());
+        monitor = new ReplicaMonitor(environment, replicas, directory, membership);
+        sync = new DirectorySync(environment, transport, directory, membership, monitor::reportLedRanges);
+        surveyor = new RangeSurveyor(environment, transport, directory, sync);
+        view = new DirectoryView(directory, sync, () -> membership.hasJoined() && replicas.isStarted());
+        admin = new AdminClient(environment, transport, directory, membership, sync, surveyor, view::updateReadiness);
+    }
+
+    /** Gives the transport the stored cluster ID and addresses, so call it on the loop before the replicas start. */
+    public void start() {
+        membership.start();
+        monitor.start();
+        sync.start();
+        surveyor.start();
+        admin.start();
+        new DirectiveExecutor(environment, transport, replicas, directory, sync).start();
+        transport.register(NodeReport.class, this::handleReport);
+        transport.register(AdminRequest.class, this::handleCommand);
+        transport.register(SurveyRequest.class, this::handleSurvey);
+        replicas.addChangeListener(replica -> {
+            monitor.publishReplica(replica);
+            if (replica.isLeader()) {
+                sync.scheduleReport();
+            }
+        });
+        environment.loop().repeat(POLL_PERIOD_NANOS, () -> {
+            if (membership.hasJoined()) {
+                view.updateReadiness();
+                store.saveIfChanged();
+                findController();
+            }
+        });
+    }
+
+    public ClusterView getView() {
+        return view;
+    }
+
+    public ClusterAdmin getAdmin() {
+        return admin;
+    }
+
+    /** Starts or stops the controller to match the system range's leadership, and returns it. */
+    private @Nullable Controller findController() {
+        LocalReplica system = replicas.isStarted() ? replicas.findReplica(RangeDescriptor.SYSTEM_RANGE_ID) : null;
+        long term = system == null ? 0 : system.getView().leaderTerm();
+        if (controller != null && controller.getTerm() != term) {
+            controller.stop();
+            controller = null;
+        }
+        if (controller == null && system != null && term != 0) {
+            monitor.publishReplica(system);
+            controller = new Controller(environment, transport, directory, membership, system, term, options);
+            controller.start();
+        }
+        return controller;
+    }
+
+    private void handleReport(String senderNodeId, NodeReport report) {
+        Controller current = findController();
+        if (current != null) {
+            current.handleReport(report);
+        } else {
+            sync.sendRoutes(senderNodeId, RangeDescriptor.SYSTEM_INTERVAL);
+        }
+    }
+
+    private void handleCommand(String senderNodeId, AdminRequest request) {
+        Controller current = findController();
+        if (current != null) {
+            current.handleCommand(senderNodeId, request);
+        } else {
+            sync.sendRoutes(senderNodeId, RangeDescriptor.SYSTEM_INTERVAL);
+        }
+    }
+
+    private void handleSurvey(String senderNodeId, SurveyRequest request) {
+        Controller current = findController();
+        if (!request.isForController()) {
+            List<RangeInfo> ranges = monitor.reportLedRanges().stream().map(RangeReport::range).toList();
+            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges));
+        } else if (current != null && current.hasHeardFromAll()) {
+            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), current.listRanges()));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.orthant.server.placement;
+
+import io.orthant.bitmap.IdInterval;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.orthant.server.placement.policy.SplitReason;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.server.transport.Transport.JoinMessage;
+
+/** The messages of this package. Each is repeated until it has had its effect, so any of them may be lost. */
+public final class PlacementMessages {
+    public static final List<Class<? extends Record>> TYPES = List.of(
+            JoinRequest.class,
+            JoinReply.class,
+            Invitation.class,
+            DuplicateNodeNotice.class,
+            NodeReport.class,
+            DirectoryRequest.class,
+            RouteRequest.class,
+            DirectoryReply.class,
+            MoveDirective.class,
+            SplitDirective.class,
+            FindSplitDirective.class,
+            SurveyRequest.class,
+            SurveyReply.class,
+            AdminRequest.class,
+            AdminReply.class);
+
+    private PlacementMessages() {}
+
+    /** Asks for the cluster. {@code seedAddress} is the receiver's address as the sender spells it. */
+    public record JoinRequest(NodeInfo node, String seedAddress) implements JoinMessage {}
+
+    /**
+     * @param clusterId 0 if the sender belongs to no cluster
+     * @param isFounding the sender is checking its seeds before it founds a cluster
+     * @param conflictingAddress where a running node already uses the requester's node ID
+     */
+    public record JoinReply(
+            String seedAddress,
+            long clusterId,
+            boolean isFounding,
+            @Nullable String conflictingAddress,
+            @Nullable DirectoryDelta directory)
+            implements JoinMessage {}
+
+    /** Offers a seed to a node that may have lost its disk. A null {@code nodeId} addresses whichever node receives it. */
+    public record Invitation(@Nullable String nodeId, String seedAddress) implements JoinMessage {}
+
+    /** Tells the process with {@code bootId} that an older one at {@code conflictingAddress} has its node ID. */
+    public record DuplicateNodeNotice(long bootId, String conflictingAddress) {}
+
+    /** A position in the changes of one process's directory; {@code bootId} 0 is no position. */
+    public record Cursor(long bootId, long sequence) {
+        static final Cursor NONE = new Cursor(0, 0);
+    }
+
+    /** A member; of two records, the one with the higher {@code version} is newer. */
+    public record MemberRecord(NodeInfo node, long version) {}
+
+    /** A route; {@code term} orders the leaders of one generation. */
+    public record RouteRecord(Route route, long term) {}
+
+    /** The system range's state; {@code version} is its applied index. */
+    public record Metadata(long version, Map<String, String> values) {}
+
+    /** Directory entries. Merging is idempotent and commutative. Afterwards the receiver has reached {@code cursor}. */
+    public record DirectoryDelta(
+            Cursor cursor, List<MemberRecord> members, List<RouteRecord> routes, @Nullable Metadata metadata) {}
+
+    public record RangeReport(RangeInfo range, boolean isWriteRateMeasured, boolean isEvaluationMeasured) {}
+
+    /**
+     * A node's heartbeat to the controller, with the ranges that it leads.
+     *
+     * @param bootId random for each start of the process
+     * @param hasJoinedEmpty this process started on an empty disk
+     */
+    public record NodeReport(
+            NodeInfo node, long bootId, boolean hasJoinedEmpty, List<RangeReport> ranges, DirectoryRequest request) {}
+
+    public record DirectoryRequest(Cursor cursor, long metadataVersion) {}
+
+    public record RouteRequest(IdInterval interval) {}
+
+    public record DirectoryReply(DirectoryDelta delta, boolean isFromController) {}
+
+    /**
+     * Tells a leader which voters and leader its range should have. Like every directive, it holds only for the range's
+     * given {@code generation}, so that a delayed one undoes nothing.
+     *
+     * @param newMembers the nodes whose addresses the leader may not know yet
+     */
+    public record MoveDirective(
+            long rangeId, long generation, List<String> voterNodeIds, String leaderNodeId, List<MemberRecord> newMembers) {}
+
+    public record SplitDirective(long rangeId, long generation, long atId) {}
+
+    /** Tells a leader to split its range at a point of its own choice, if there is a useful one. */
+    public record FindSplitDirective(long rangeId, long generation, SplitReason reason) {}
+
+    /** Asks a node for the ranges that it leads, or, with {@code isForController}, the controller for all. */
+    public record SurveyRequest(long surveyId, boolean isForController) {}
+
+    public record SurveyReply(long surveyId, List<RangeInfo> ranges) {}
+
+    public record AdminRequest(long requestId, AdminCommand command, long metadataVersion) {}
+
+    /** Sent once the command has ended; {@code errorCode} is null if it succeeded. */
+    public record AdminReply(long requestId, @Nullable ErrorCode errorCode, String detail, DirectoryDelta delta) {}
+}

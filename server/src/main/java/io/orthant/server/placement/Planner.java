@@ -1,0 +1,109 @@
+package io.orthant.server.placement;
+
+import java.util.ArrayDeque;
+import io.orthant.server.placement.policy.ClusterModel;
+import java.util.Deque;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.placement.policy.FirstPlacementPolicy;
+import io.orthant.server.placement.policy.LeaderBalancer;
+import java.util.List;
+import io.orthant.server.placement.policy.RepairPolicy;
+import io.orthant.server.placement.policy.ReplicaBalancer;
+import java.util.Set;
+import io.orthant.server.placement.policy.SplitPolicy;
+import io.orthant.server.placement.policy.SplitReason;
+import io.orthant.server.transport.Transport;
+
+import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
+import io.orthant.server.transport.Transport.Lane;
+
+/** Runs the policies on the controller's view, each when it is due, and starts what they decide. */
+final class Planner {
+    /** One periodic round in this many requests splits; the others balance, so that the two do not block each other. */
+    private static final int ROUNDS_PER_SPLIT_ROUND = 3;
+
+    /** The data counts as growing fast if its size has risen by this factor over the last few split rounds. */
+    private static final double FAST_GROWTH_FACTOR = 1.1;
+
+    private static final int GROWTH_SAMPLE_COUNT = 3;
+
+    /** Balancing needs nearly the whole picture, but must not stop for a few ranges that have lost their majority. */
+    private static final double MIN_REPORTED_FRACTION = 0.9;
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Directory directory;
+    private final RangeTracker ranges;
+    private final RangeCommands commands;
+    private final SplitPolicy splitPolicy;
+    private final Deque<Long> recentTotalBytes = new ArrayDeque<>();
+    private long roundCount;
+
+    /** The ID of the last range when a split of it was requested; its successor is placed while it is empty. */
+    private long splittingTailRangeId = Long.MAX_VALUE;
+
+    Planner(
+            Environment environment,
+            Transport transport,
+            Directory directory,
+            RangeTracker ranges,
+            RangeCommands commands,
+            SplitPolicy splitPolicy) {
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        this.ranges = ranges;
+        this.commands = commands;
+        this.splitPolicy = splitPolicy;
+    }
+
+    /** Plans repairs and first placements, and with {@code optimizes} also splits or balancing. */
+    void runRound(Set<Long> reservedRangeIds, boolean optimizes) {
+        markNewTail();
+        ClusterModel model = ranges.createModel(reservedRangeIds);
+        RepairPolicy.planRepairs(model);
+        FirstPlacementPolicy.planPlacements(model);
+        if (optimizes) {
+            List<RangeInfo> reported = ranges.listRanges();
+            boolean isIncomplete = commands.isFirstLoadActive()
+                    || reported.size() < MIN_REPORTED_FRACTION * directory.getRoutes().getRoutesWithSystem().size();
+            if (roundCount++ % ROUNDS_PER_SPLIT_ROUND == 0) {
+                splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete).forEach(this::requestSplit);
+            } else if (!isIncomplete) {
+                LeaderBalancer.planTransfers(model);
+                if (!commands.isOperatorActive()) {
+                    ReplicaBalancer.planMoves(model);
+                }
+            }
+        }
+        model.getAssignments().forEach(ranges::startAssignment);
+    }
+
+    private boolean sampleGrowth(List<RangeInfo> reported) {
+        long totalBytes = reported.stream().mapToLong(range -> range.load().storedBytes()).sum();
+        recentTotalBytes.add(totalBytes);
+        return recentTotalBytes.size() <= GROWTH_SAMPLE_COUNT || totalBytes > FAST_GROWTH_FACTOR * recentTotalBytes.remove();
+    }
+
+    private void requestSplit(SplitPolicy.Split split) {
+        TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(split.rangeId()));
+        if (range == null) {
+            return;
+        }
+        if (range.info.descriptor().interval().getToId() == null && split.reason() != SplitReason.SIZE) {
+            splittingTailRangeId = split.rangeId();
+        }
+        transport.send(
+                range.getLeaderNodeId(), Lane.INTERACTIVE, new FindSplitDirective(split.rangeId(), range.getGeneration(), split.reason()));
+    }
+
+    private void markNewTail() {
+        TrackedRange tail = ranges.findCurrent(directory.getRoutes().findRoute(Long.MAX_VALUE));
+        if (tail != null && tail.getRangeId() > splittingTailRangeId) {
+            splittingTailRangeId = Long.MAX_VALUE;
+            tail.awaitsPlacement = tail.info.load().storedBytes() <= RangeCommands.MAX_EMPTY_BYTES
+                    && environment.loop().getNanoTime() - tail.pinnedUntilNanos >= 0
+                    && !commands.isOperatorActive();
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.orthant.server.placement;
+
+import java.util.ArrayList;
+import io.orthant.server.placement.policy.Assignment;
+import io.orthant.server.placement.policy.ClusterModel;
+import java.util.Comparator;
+import io.orthant.server.runtime.Environment;
+import java.util.HashSet;
+import io.orthant.server.placement.policy.ImportGrid;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.Transport;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.placement.CommandQueue.PendingCommand;
+import io.orthant.server.placement.PlacementMessages.SplitDirective;
+import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.NavigableSet;
+
+/**
+ * The admin commands that split or move ranges. Each method advances one and returns whether it has ended. A split waits
+ * for an automatic move, and a move takes over from one.
+ */
+final class RangeCommands {
+    /** Balancing leaves a moved range alone for this long; long enough for whatever the operator has in mind. */
+    private static final long PIN_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    /** Operators choose a move from a listing, so balancing moves no replica for this long after a command. */
+    private static final long OPERATOR_QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The parts of a first load follow each other within this time. */
+    private static final long IMPORT_QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** An announced size counts for this long; by then the data has arrived, or the import has failed. */
+    private static final long PLAN_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+    /** A range of up to this size, which tag names alone can reach, moves in a few milliseconds. */
+    static final long MAX_EMPTY_BYTES = 4 << 20;
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Directory directory;
+    private final NodeTracker nodes;
+    private final RangeTracker ranges;
+
+    /** What the pending commands need; collected anew in each round. */
+    private final Map<Long, NavigableSet<Long>> boundsByRangeId = new TreeMap<>();
+
+    private final Set<Long> reservedRangeIds = new HashSet<>();
+    private long operatorQuietEndNanos;
+    private long importQuietEndNanos;
+
+    RangeCommands(Environment environment, Transport transport, Directory directory, NodeTracker nodes, RangeTracker ranges) {
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        this.nodes = nodes;
+        this.ranges = ranges;
+        operatorQuietEndNanos = environment.loop().getNanoTime();
+        importQuietEndNanos = operatorQuietEndNanos;
+    }
+
+    boolean isOperatorActive() {
+        return environment.loop().getNanoTime() - operatorQuietEndNanos < 0;
+    }
+
+    boolean isFirstLoadActive() {
+        return environment.loop().getNanoTime() - importQuietEndNanos < 0;
+    }
+
+    /**
+     * Ends a round: requests the splits that its commands need, the median of each range first, so that n bounds take
+     * log n steps. Returns the ranges that the policies must leave alone.
+     */
+    Set<Long> finishRound() {
+        boundsByRangeId.forEach((rangeId, bounds) -> {
+            TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(rangeId));
+            // A range with a learner stays unreserved, so that repair can end an interrupted move.
+            if (range != null && range.assignment == null && !range.hasLearners()) {
+                reservedRangeIds.add(rangeId);
+                long atId = List.copyOf(bounds).get(bounds.size() / 2);
+                transport.send(range.getLeaderNodeId(), Lane.INTERACTIVE, new SplitDirective(rangeId, range.getGeneration(), atId));
+            }
+        });
+        Set<Long> reserved = new HashSet<>(reservedRangeIds);
+        boundsByRangeId.clear();
+        reservedRangeIds.clear();
+        return reserved;
+    }
+
+    boolean splitRange(AdminCommand.Split command) {
+        operatorQuietEndNanos = environment.loop().getNanoTime() + OPERATOR_QUIET_NANOS;
+        Route route = directory.getRoutes().findRoute(command.atId());
+        if (route != null && route.getInterval().firstId() != command.atId()) {
+            requireBounds(route, List.of(command.atId()));
+            return false;
+        }
+        // Waiting for the new range's leader makes the range appear complete in the caller's next listing.
+        return ranges.findCurrent(route) != null;
+    }
+
+    boolean moveRange(PendingCommand pending, AdminCommand.Move command) {
+        long now = environment.loop().getNanoTime();
+        operatorQuietEndNanos = now + OPERATOR_QUIET_NANOS;
+        Route route = directory.getRoutes().findRouteOfRange(command.rangeId());
+        if (route == null) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, "range_id " + command.rangeId() + " does not exist");
+        }
+        requireMember("from_node", command.fromNodeId());
+        requireMember("to_node", command.toNodeId());
+        TrackedRange range = ranges.findCurrent(route);
+        if (range == null) {
+            return false;
+        }
+        reservedRangeIds.add(command.rangeId());
+        Assignment running = range.assignment;
+        if (running != null && running.reason() == Reason.ADMIN) {
+            return false;
+        }
+        if (pending.targetVoters == null) {
+            pending.targetVoters = selectVoters(range, command);
+        }
+        List<String> voters = pending.targetVoters;
+        range.pinnedUntilNanos = now + PIN_NANOS;
+        range.awaitsPlacement = false;
+        if (running == null && DirectiveExecutor.hasExactVoters(range.getConfiguration(), voters)) {
+            return true;
+        }
+        if (nodes.getCondition(command.toNodeId()) != Condition.ACTIVE) {
+            throw new OrthantException(ErrorCode.CONFLICT, "to_node " + command.toNodeId() + " is down or draining");
+        }
+        String leaderNodeId = voters.contains(range.getLeaderNodeId()) ? range.getLeaderNodeId() : command.toNodeId();
+        ranges.startAssignment(new Assignment(command.rangeId(), voters, leaderNodeId, Reason.ADMIN));
+        return false;
+    }
+
+    boolean prepareImport(ImportGrid grid) {
+        long now = environment.loop().getNanoTime();
+        boolean isPrepared = true;
+        for (Route route : directory.getRoutes().getRoutes(grid.interval())) {
+            List<Long> bounds = grid.getBoundsInside(route.getInterval());
+            TrackedRange range = ranges.findCurrent(route);
+            if (!bounds.isEmpty() || range == null) {
+                requireBounds(route, bounds);
+                isPrepared = false;
+            } else if (range.info.load().storedBytes() <= MAX_EMPTY_BYTES) {
+                range.plannedBytes = grid.getPlannedBytes(route.getInterval());
+                range.plannedUntilNanos = now + PLAN_NANOS;
+                range.awaitsPlacement = !range.wasPlaced && now - range.pinnedUntilNanos >= 0;
+                isPrepared &= !range.awaitsPlacement && range.assignment == null;
+            }
+        }
+        if (!isPrepared) {
+            importQuietEndNanos = now + IMPORT_QUIET_NANOS;
+        }
+        return isPrepared;
+    }
+
+    private void requireBounds(Route route, List<Long> bounds) {
+        if (!bounds.isEmpty()) {
+            boundsByRangeId.computeIfAbsent(route.getRangeId(), id -> new TreeSet<>()).addAll(bounds);
+        }
+    }
+
+    /** The range may be in the middle of another move, with four voters, or this move may have been done already. */
+    private static List<String> selectVoters(TrackedRange range, AdminCommand.Move command) {
+        List<String> voters = new ArrayList<>(range.info.getVoterNodeIds());
+        int voterCount = Math.min(ClusterModel.MAX_REPLICAS, voters.size());
+        boolean hasSource = voters.remove(command.fromNodeId());
+        boolean hasTarget = voters.remove(command.toNodeId());
+        if (!hasSource && !hasTarget) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "from_node " + command.fromNodeId() + " has no replica of range " + command.rangeId() + ", which is on " + voters);
+        }
+        if (voters.size() < voterCount - 1) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT, "to_node " + command.toNodeId() + " already has a replica of range " + command.rangeId());
+        }
+        voters.sort(Comparator.comparing(nodeId -> !range.info.inSyncNodeIds().contains(nodeId)));
+        List<String> selected = new ArrayList<>(voters.subList(0, voterCount - 1));
+        selected.add(command.toNodeId());
+        return selected;
+    }
+
+    private void requireMember(String field, String nodeId) {
+        if (directory.findMember(nodeId) == null) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, field + " " + nodeId + " is not a member of the cluster");
+        }
+    }
+}

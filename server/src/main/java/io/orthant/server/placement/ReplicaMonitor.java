@@ -1,0 +1,122 @@
+package io.orthant.server.placement;
+
+import java.util.ArrayList;
+import io.orthant.server.runtime.Environment;
+import java.util.HashMap;
+import java.util.List;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.LocalReplicas;
+import java.util.Map;
+import io.orthant.raft.Member;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.ReplicaStatus;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
+
+import io.orthant.server.placement.PlacementMessages.Metadata;
+import io.orthant.server.placement.PlacementMessages.RangeReport;
+
+/** Connects the local replicas with the directory: measures them, publishes their state, and deletes removed ones. */
+final class ReplicaMonitor {
+    private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Invitations and deletions are not urgent. */
+    private static final int SAMPLES_PER_SWEEP = 2;
+
+    private final Environment environment;
+    private final LocalReplicas replicas;
+    private final Directory directory;
+    private final Membership membership;
+    private Map<Long, LoadMeter> metersByRangeId = new HashMap<>();
+    private long sampleCount;
+
+    ReplicaMonitor(Environment environment, LocalReplicas replicas, Directory directory, Membership membership) {
+        this.environment = environment;
+        this.replicas = replicas;
+        this.directory = directory;
+        this.membership = membership;
+    }
+
+    void start() {
+        environment.loop().repeat(SAMPLE_PERIOD_NANOS, () -> {
+            if (replicas.isStarted()) {
+                sampleReplicas();
+                if (++sampleCount % SAMPLES_PER_SWEEP == 0) {
+                    inviteSilentPeers();
+                    removeObsoleteReplicas();
+                }
+            }
+        });
+    }
+
+    /** Records the replica's descriptor and leader, and the system range's metadata, in the directory. */
+    void publishReplica(LocalReplica replica) {
+        ReplicaStatus status = replica.getStatus();
+        directory.getRoutes().learnRoute(status.descriptor(), status.leaderNodeId(), status.leaderNodeId() == null ? 0 : status.term());
+        if (status.descriptor().getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID) {
+            ReadView view = replica.getView();
+            directory.mergeMetadata(new Metadata(view.appliedIndex(), view.metadata()));
+        }
+    }
+
+    List<RangeReport> reportLedRanges() {
+        List<RangeReport> reports = new ArrayList<>();
+        if (replicas.isStarted()) {
+            for (LocalReplica replica : replicas.getReplicas()) {
+                if (replica.isLeader()) {
+                    ReplicaStatus status = replica.getStatus();
+                    reports.add(getMeter(status).createReport(status));
+                }
+            }
+        }
+        return reports;
+    }
+
+    private LoadMeter getMeter(ReplicaStatus status) {
+        LoadMeter meter = metersByRangeId.get(status.descriptor().getRangeId());
+        return meter != null && meter.hasSameBounds(status) ? meter : new LoadMeter(status, environment.loop().getNanoTime());
+    }
+
+    private void sampleReplicas() {
+        Map<Long, LoadMeter> meters = new HashMap<>();
+        for (LocalReplica replica : replicas.getReplicas()) {
+            ReplicaStatus status = replica.getStatus();
+            LoadMeter meter = getMeter(status);
+            if (meter != metersByRangeId.get(status.descriptor().getRangeId())) {
+                publishReplica(replica);
+            }
+            meter.addSample(status, replica.isLeader(), environment.loop().getNanoTime());
+            meters.put(status.descriptor().getRangeId(), meter);
+        }
+        metersByRangeId = meters;
+    }
+
+    /** A peer with an empty disk ignores everything but invitations, and the controller may be down (I7). */
+    private void inviteSilentPeers() {
+        Set<String> nodeIds = new TreeSet<>();
+        for (LocalReplica replica : replicas.getReplicas()) {
+            if (replica.isLeader() || replica.getLeaderNodeId() == null) {
+                ReplicaStatus status = replica.getStatus();
+                for (Member member : status.descriptor().configuration().members()) {
+                    if (!status.inSyncNodeIds().contains(member.nodeId())) {
+                        nodeIds.add(member.nodeId());
+                    }
+                }
+            }
+        }
+        nodeIds.remove(environment.nodeId());
+        nodeIds.forEach(membership::inviteNode);
+    }
+
+    private void removeObsoleteReplicas() {
+        for (LocalReplica replica : List.copyOf(replicas.getReplicas())) {
+            RangeDescriptor local = replica.getDescriptor();
+            Route route = directory.getRoutes().findRouteOfRange(local.getRangeId());
+            if (route != null && route.descriptor().getGeneration() >= local.getGeneration()) {
+                replicas.removeIfObsolete(route.descriptor());
+            }
+        }
+    }
+}

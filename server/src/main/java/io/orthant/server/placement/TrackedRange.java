@@ -1,0 +1,77 @@
+package io.orthant.server.placement;
+
+import io.orthant.server.placement.policy.Assignment;
+import io.orthant.raft.Configuration;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+import io.orthant.server.placement.PlacementMessages.RangeReport;
+
+/** What the controller remembers of one range. */
+final class TrackedRange {
+    /** The last report of its leader. */
+    RangeInfo info;
+
+    long reportedAtNanos;
+    boolean isWriteRateMeasured;
+
+    /** Kept across a change of leader, since the new one needs seconds to measure it. NaN until measured. */
+    double evaluationCores = Double.NaN;
+
+    /** The move or leadership transfer in progress. */
+    @Nullable
+    Assignment assignment;
+
+    long assignmentDeadlineNanos;
+
+    /** Balancing moves no replica before this time. */
+    long pinnedUntilNanos;
+
+    long plannedBytes;
+    long plannedUntilNanos;
+
+    /** The range is empty and expects data; its replicas have not been chosen for that yet. */
+    boolean awaitsPlacement;
+
+    boolean wasPlaced;
+
+    TrackedRange(RangeInfo info, long nowNanos) {
+        this.info = info;
+        this.pinnedUntilNanos = nowNanos;
+    }
+
+    long getRangeId() {
+        return info.descriptor().getRangeId();
+    }
+
+    long getGeneration() {
+        return info.descriptor().getGeneration();
+    }
+
+    Configuration getConfiguration() {
+        return info.descriptor().configuration();
+    }
+
+    String getLeaderNodeId() {
+        return Objects.requireNonNull(info.leaderNodeId());
+    }
+
+    boolean hasLearners() {
+        return getConfiguration().getVoterCount() < getConfiguration().members().size();
+    }
+
+    void recordReport(RangeReport report, long nowNanos) {
+        if (!report.range().descriptor().interval().equals(info.descriptor().interval())) {
+            evaluationCores = Double.NaN;
+            plannedBytes = 0;
+            awaitsPlacement = false;
+            wasPlaced = false;
+        }
+        info = report.range();
+        reportedAtNanos = nowNanos;
+        isWriteRateMeasured = report.isWriteRateMeasured();
+        if (report.isEvaluationMeasured()) {
+            evaluationCores = info.load().evaluationCores();
+        }
+    }
+}

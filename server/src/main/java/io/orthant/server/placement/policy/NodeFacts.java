@@ -1,0 +1,20 @@
+package io.orthant.server.placement.policy;
+
+/**
+ * What the policies know of a node.
+ *
+ * @param zone empty if the node shares a failure domain with no other
+ * @param acceptsLeadership false for a while after the node has started or has lost a leadership by itself
+ * @param usedMoveSlots the sum of {@link ClusterModel#getMoveSlots} over the moves in which it sends or receives
+ */
+public record NodeFacts(String nodeId, String zone, Condition condition, boolean acceptsLeadership, int usedMoveSlots) {
+    public enum Condition {
+        ACTIVE,
+        /** Keeps its replicas and receives none. */
+        DOWN,
+        /** Running; its replicas are replaced. */
+        DRAINING,
+        /** Not running; its replicas are replaced. */
+        DEAD
+    }
+}

@@ -1,0 +1,103 @@
+package io.orthant.server.placement.policy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
+
+/**
+ * Decides which ranges split. Ranges never merge and each one adds to the cost of every count, so a range splits for
+ * load only while it is too large a share for one node, and only up to a number of ranges per node.
+ */
+public final class SplitPolicy {
+    /** Below this size, a range's evaluation takes less time than the messages for another range. */
+    private static final long MIN_SPLIT_BYTES = 1 << 20;
+
+    /** A range splits above this multiple of the target share, so that its halves end near the target. */
+    private static final double MAX_SIZE_FACTOR = 1.5;
+
+    /** Higher than the size factor, because a cold or slow node inflates measurements, and a split is for good. */
+    private static final double MAX_COST_FACTOR = 2.5;
+
+    /** Below this rate, no node notices a range's writes, whatever their share. */
+    private static final double MIN_SPLIT_WRITE_RATE = 10_000;
+
+    /** Splits for load end at this many ranges per node, in multiples of {@link #getRangesPerNode}. */
+    private static final int MAX_RANGE_FACTOR = 2;
+
+    /** Ranges that sequential IDs or an import fill are cut at this fraction of the limit, to leave room for growth. */
+    private static final double FILL_FACTOR = 0.7;
+
+    public record Split(long rangeId, SplitReason reason) {}
+
+    private final long rangeBytes;
+
+    /** A range above {@code rangeBytes} always splits. */
+    public SplitPolicy(long rangeBytes) {
+        this.rangeBytes = rangeBytes;
+    }
+
+    /** Leaders balance only to within one range, so each node needs several; large clusters make do with fewer. */
+    static double getRangesPerNode(int nodeCount) {
+        return Math.clamp(1000.0 / nodeCount, 1.5, 4);
+    }
+
+    /** Returns the largest size at which an import fills a range. More nodes need more, and thus smaller, ranges. */
+    public long getImportRangeBytes(int nodeCount) {
+        return (long) (FILL_FACTOR * rangeBytes) / (nodeCount < 64 ? 1 : nodeCount < 512 ? 2 : 4);
+    }
+
+    /**
+     * Returns the splits to request. A leader may find no useful split point, so the ranges stay available for moves.
+     *
+     * @param isGrowing whether the data grows so fast that today's shares of it mean nothing
+     */
+    public List<Split> planSplits(ClusterModel model, boolean isGrowing) {
+        int nodeCount = model.getActiveNodeCount();
+        double targetCount = nodeCount == 1 ? 1 : nodeCount * getRangesPerNode(nodeCount);
+        // Ranges that the size limit requires do not use up the allowance for load.
+        double maxCount = MAX_RANGE_FACTOR * targetCount + model.totalBytes / (FILL_FACTOR * rangeBytes);
+        List<Split> splits = new ArrayList<>();
+        List<RangeModel> ranges = new ArrayList<>(model.ranges);
+        ranges.sort(Comparator.comparingDouble(range -> -range.leaderCost));
+        for (RangeModel range : ranges) {
+            if (range.isSystem() || range.mobility == Mobility.BUSY) {
+                continue;
+            }
+            SplitReason reason = findSizeReason(range, nodeCount);
+            if (reason == null && nodeCount > 1) {
+                int rangeCount = ranges.size() + splits.size();
+                // Writes get a further allowance, so that earlier splits for size cannot block them.
+                if (rangeCount < maxCount + nodeCount && isWriteHeavy(model, range)) {
+                    reason = SplitReason.WRITES;
+                } else if (rangeCount < maxCount && !isGrowing && isReadHeavy(model, range, 1 / targetCount)) {
+                    reason = SplitReason.SIZE;
+                }
+            }
+            if (reason != null) {
+                splits.add(new Split(range.facts.rangeId(), reason));
+            }
+        }
+        return splits;
+    }
+
+    private @Nullable SplitReason findSizeReason(RangeModel range, int nodeCount) {
+        if (range.facts.storedBytes() > rangeBytes) {
+            return SplitReason.SIZE;
+        }
+        return range.facts.isLast() && range.facts.storedBytes() > getImportRangeBytes(nodeCount) ? SplitReason.TAIL : null;
+    }
+
+    private static boolean isWriteHeavy(ClusterModel model, RangeModel range) {
+        return range.facts.writtenPairsPerSecond()
+                > Math.max(MIN_SPLIT_WRITE_RATE, model.totalWriteRate / model.getActiveNodeCount());
+    }
+
+    private static boolean isReadHeavy(ClusterModel model, RangeModel range, double targetShare) {
+        return range.facts.storedBytes() >= MIN_SPLIT_BYTES
+                && (range.bytes / model.totalBytes > MAX_SIZE_FACTOR * targetShare
+                        || model.getMeasuredShare(range) > MAX_COST_FACTOR * targetShare);
+    }
+}
