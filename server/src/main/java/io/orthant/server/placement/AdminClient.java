@@ -1,23 +1,22 @@
 package io.orthant.server.placement;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.orthant.server.runtime.Environment;
-import java.util.HashMap;
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.placement.policy.ImportGrid;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.replica.RangeDescriptor;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.PlacementMessages.AdminReply;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
+import io.orthant.server.placement.policy.ImportGrid;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Validates admin operations, and repeats each to the current controller until that reports its end. */
 final class AdminClient implements ClusterAdmin {
@@ -66,7 +65,8 @@ final class AdminClient implements ClusterAdmin {
             requireValid(expectedNodeCount >= 1, "node_count must be at least 1, but is " + expectedNodeCount);
             return membership
                     .foundCluster()
-                    .thenCompose(ignored -> sendCommand(new AdminCommand.FinishFounding(expectedNodeCount), timeout)).thenRun(onFounded);
+                    .thenCompose(ignored -> sendCommand(new AdminCommand.FinishFounding(expectedNodeCount), timeout))
+                    .thenRun(onFounded);
         });
     }
 
@@ -152,14 +152,17 @@ final class AdminClient implements ClusterAdmin {
     }
 
     private static boolean dependsOnNode(RangeInfo range, String nodeId) {
-        long otherInSyncCount = range.inSyncNodeIds().stream().filter(other -> !other.equals(nodeId)).count();
+        long otherInSyncCount = range.inSyncNodeIds().stream()
+                .filter(other -> !other.equals(nodeId))
+                .count();
         return range.getVoterNodeIds().contains(nodeId)
                 && otherInSyncCount < range.descriptor().configuration().getQuorumSize();
     }
 
     private CompletableFuture<Void> sendCommand(AdminCommand command, Duration timeout) {
         if (resultsByRequestId.size() >= MAX_PENDING_COMMANDS) {
-            throw new OrthantException(ErrorCode.OVERLOADED, MAX_PENDING_COMMANDS + " admin operations are in progress");
+            throw new OrthantException(
+                    ErrorCode.OVERLOADED, MAX_PENDING_COMMANDS + " admin operations are in progress");
         }
         long requestId = environment.random().nextLong();
         CompletableFuture<Void> result = new CompletableFuture<>();
@@ -175,12 +178,16 @@ final class AdminClient implements ClusterAdmin {
         }
         // An import must not wait for a controller that has failed meanwhile (I7).
         boolean isAbandoned = command instanceof AdminCommand.PrepareImport && !sync.isControllerReachable();
-        if (isAbandoned || Duration.ofNanos(environment.loop().getNanoTime() - startNanos).compareTo(timeout) >= 0) {
+        if (isAbandoned
+                || Duration.ofNanos(environment.loop().getNanoTime() - startNanos)
+                                .compareTo(timeout)
+                        >= 0) {
             resultsByRequestId.remove(requestId);
             result.completeExceptionally(new OrthantException(ErrorCode.TIMEOUT, describeTimeout(command, timeout)));
             return;
         }
-        sync.sendToController(new AdminRequest(requestId, command, directory.getMetadata().version()));
+        sync.sendToController(
+                new AdminRequest(requestId, command, directory.getMetadata().version()));
         environment.loop().schedule(RESEND_NANOS, () -> resendCommand(requestId, command, startNanos, timeout));
     }
 

@@ -1,19 +1,18 @@
 package io.orthant.server.placement;
 
-import io.orthant.server.runtime.Environment;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.replica.RangeDescriptor;
-import io.orthant.server.transport.Transport;
-
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.PlacementMessages.AdminReply;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The admin commands that the controller is carrying out, and the replies to those that have ended. */
 final class CommandQueue {

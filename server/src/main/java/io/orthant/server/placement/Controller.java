@@ -1,20 +1,6 @@
 package io.orthant.server.placement;
 
-import io.orthant.server.runtime.Environment;
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.placement.policy.ImportGrid;
-import java.util.List;
-import io.orthant.server.replica.LocalReplica;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.orthant.server.replica.RangeDescriptor;
-import java.util.Set;
-import io.orthant.server.placement.policy.SplitPolicy;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-
 import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
@@ -22,7 +8,20 @@ import io.orthant.server.placement.PlacementMessages.DirectoryReply;
 import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.policy.ImportGrid;
+import io.orthant.server.placement.policy.SplitPolicy;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The placement controller for one term of the system range's leader. Apart from the metadata, it starts with nothing
@@ -108,7 +107,8 @@ final class Controller {
 
     /** Returns whether every running node has had time to report to this controller. */
     boolean hasHeardFromAll() {
-        long reportPeriodNanos = DirectorySync.getReportPeriodNanos(directory.getNodes().size());
+        long reportPeriodNanos =
+                DirectorySync.getReportPeriodNanos(directory.getNodes().size());
         return environment.loop().getNanoTime() - startNanos > 3 * reportPeriodNanos;
     }
 
@@ -127,13 +127,15 @@ final class Controller {
         String nodeKey = MetadataKeys.getNodeKey(nodeId);
         if (report.hasJoinedEmpty()
                 && directory.isRemoved(nodeId)
-                && !MetadataKeys.getRemovedValue(report.bootId()).equals(directory.getMetadata().values().get(nodeKey))) {
+                && !MetadataKeys.getRemovedValue(report.bootId())
+                        .equals(directory.getMetadata().values().get(nodeKey))) {
             // A new node has the name of a removed one.
             writer.tryPut(nodeKey, null, () -> {});
         }
         DirectoryDelta delta = directoryEntryBudget > 0
                 ? directory.createDelta(report.request())
-                : directory.createPartialDelta(RangeDescriptor.SYSTEM_INTERVAL, report.request().metadataVersion());
+                : directory.createPartialDelta(
+                        RangeDescriptor.SYSTEM_INTERVAL, report.request().metadataVersion());
         directoryEntryBudget -= delta.members().size() + delta.routes().size();
         transport.send(nodeId, Lane.INTERACTIVE, new DirectoryReply(delta, true));
     }
@@ -198,7 +200,8 @@ final class Controller {
     /** The founder's controller has seen every report so far; a later one has to wait for them. */
     private boolean isInformed() {
         return hasHeardFromAll()
-                || directory.getRoutes().getRoutesWithSystem().stream().allMatch(route -> ranges.findCurrent(route) != null);
+                || directory.getRoutes().getRoutesWithSystem().stream()
+                        .allMatch(route -> ranges.findCurrent(route) != null);
     }
 
     private @Nullable DirectoryDelta advanceCommand(PendingCommand pending) {
@@ -206,23 +209,34 @@ final class Controller {
             case AdminCommand.FinishFounding command ->
                 nodeCommands.finishFounding(command) ? directory.createFullDelta() : null;
             case AdminCommand.PutMetadata command ->
-                nodeCommands.putMetadata(pending, command) ? createDelta(pending, RangeDescriptor.SYSTEM_INTERVAL) : null;
+                nodeCommands.putMetadata(pending, command)
+                        ? createDelta(pending, RangeDescriptor.SYSTEM_INTERVAL)
+                        : null;
             case AdminCommand.Resume command ->
                 nodeCommands.resumeNode(pending, command) ? createMemberDelta(pending, command.nodeId()) : null;
             case AdminCommand.Drain command ->
-                isInformed() && nodeCommands.drainNode(pending, command) ? createMemberDelta(pending, command.nodeId()) : null;
+                isInformed() && nodeCommands.drainNode(pending, command)
+                        ? createMemberDelta(pending, command.nodeId())
+                        : null;
             case AdminCommand.Split command ->
                 rangeCommands.splitRange(command)
                         ? createDelta(pending, new IdInterval(Math.max(0, command.atId() - 1), command.atId()))
                         : null;
             case AdminCommand.Move command ->
                 isInformed() && rangeCommands.moveRange(pending, command)
-                        ? createDelta(pending, Objects.requireNonNull(directory.getRoutes().findRouteOfRange(command.rangeId())).getInterval())
+                        ? createDelta(
+                                pending,
+                                Objects.requireNonNull(directory.getRoutes().findRouteOfRange(command.rangeId()))
+                                        .getInterval())
                         : null;
             case AdminCommand.PrepareImport command -> {
-                long cellBytes = splitPolicy.getImportRangeBytes(directory.getNodes().size());
-                ImportGrid grid = isAutomatic ? ImportGrid.create(command.interval(), command.byteCount(), cellBytes) : null;
-                yield grid == null || rangeCommands.prepareImport(grid) ? createDelta(pending, command.interval()) : null;
+                long cellBytes =
+                        splitPolicy.getImportRangeBytes(directory.getNodes().size());
+                ImportGrid grid =
+                        isAutomatic ? ImportGrid.create(command.interval(), command.byteCount(), cellBytes) : null;
+                yield grid == null || rangeCommands.prepareImport(grid)
+                        ? createDelta(pending, command.interval())
+                        : null;
             }
         };
     }
@@ -235,6 +249,7 @@ final class Controller {
         updateNodeStates();
         DirectoryDelta delta = createDelta(pending, RangeDescriptor.SYSTEM_INTERVAL);
         MemberRecord member = directory.findMember(nodeId);
-        return new DirectoryDelta(delta.cursor(), member == null ? List.of() : List.of(member), delta.routes(), delta.metadata());
+        return new DirectoryDelta(
+                delta.cursor(), member == null ? List.of() : List.of(member), delta.routes(), delta.metadata());
     }
 }

@@ -1,30 +1,29 @@
 package io.orthant.server.placement;
 
-import java.util.Collection;
-import io.orthant.raft.Configuration;
-import io.orthant.server.runtime.Environment;
 import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.expression.ExpressionParser;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.LocalReplicas;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.replica.Outcome;
 import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.server.replica.ReadView;
-import java.util.Set;
-import io.orthant.server.placement.policy.SplitPoints;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-import io.orthant.server.runtime.Workers;
-
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.raft.Configuration;
 import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.placement.PlacementMessages.MoveDirective;
 import io.orthant.server.placement.PlacementMessages.SplitDirective;
+import io.orthant.server.placement.policy.SplitPoints;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.Outcome;
+import io.orthant.server.replica.ReadView;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
+import io.orthant.server.transport.Transport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the controller's directives on the ranges that this node leads. */
 final class DirectiveExecutor {
@@ -40,7 +39,11 @@ final class DirectiveExecutor {
     private final Set<Long> splittingRangeIds = new HashSet<>();
 
     DirectiveExecutor(
-            Environment environment, Transport transport, LocalReplicas replicas, Directory directory, DirectorySync sync) {
+            Environment environment,
+            Transport transport,
+            LocalReplicas replicas,
+            Directory directory,
+            DirectorySync sync) {
         this.environment = environment;
         this.transport = transport;
         this.replicas = replicas;
@@ -57,12 +60,15 @@ final class DirectiveExecutor {
     /** Returns whether the members are exactly {@code nodeIds}, and all of them voters. */
     static boolean hasExactVoters(Configuration configuration, Collection<String> nodeIds) {
         return configuration.members().size() == nodeIds.size()
-                && configuration.members().stream().allMatch(member -> member.isVoter() && nodeIds.contains(member.nodeId()));
+                && configuration.members().stream()
+                        .allMatch(member -> member.isVoter() && nodeIds.contains(member.nodeId()));
     }
 
     private @Nullable LocalReplica findLeader(long rangeId, long generation) {
         LocalReplica replica = replicas.isStarted() ? replicas.findReplica(rangeId) : null;
-        return replica != null && replica.isLeader() && replica.getDescriptor().getGeneration() == generation ? replica : null;
+        return replica != null && replica.isLeader() && replica.getDescriptor().getGeneration() == generation
+                ? replica
+                : null;
     }
 
     private void executeMove(MoveDirective directive) {

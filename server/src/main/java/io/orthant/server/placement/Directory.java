@@ -1,21 +1,20 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.orthant.bitmap.IdInterval;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.transport.Transport;
-import java.util.TreeMap;
-
 import io.orthant.server.placement.PlacementMessages.Cursor;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.placement.PlacementMessages.Metadata;
 import io.orthant.server.placement.PlacementMessages.RouteRecord;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of the members, routes and metadata. Every entry carries its own version, so any node can pass its
@@ -119,7 +118,8 @@ final class Directory {
 
     /** Returns the changes that the sender of {@code request} has not received from this process. */
     DirectoryDelta createDelta(DirectoryRequest request) {
-        long afterSequence = request.cursor().bootId() == bootId ? request.cursor().sequence() : 0;
+        long afterSequence =
+                request.cursor().bootId() == bootId ? request.cursor().sequence() : 0;
         List<MemberRecord> changedMembers = new ArrayList<>();
         List<RouteRecord> changedRoutes = List.of();
         if (afterSequence < sequence) {
@@ -131,7 +131,10 @@ final class Directory {
             changedRoutes = routes.getRecordsAfter(afterSequence);
         }
         return new DirectoryDelta(
-                new Cursor(bootId, sequence), changedMembers, changedRoutes, findMetadataAfter(request.metadataVersion()));
+                new Cursor(bootId, sequence),
+                changedMembers,
+                changedRoutes,
+                findMetadataAfter(request.metadataVersion()));
     }
 
     DirectoryDelta createFullDelta() {
@@ -140,7 +143,8 @@ final class Directory {
 
     /** Returns the routes of the system range and {@code interval}, and the metadata if it is newer than the version. */
     DirectoryDelta createPartialDelta(IdInterval interval, long metadataVersion) {
-        return new DirectoryDelta(Cursor.NONE, List.of(), routes.getRecords(interval), findMetadataAfter(metadataVersion));
+        return new DirectoryDelta(
+                Cursor.NONE, List.of(), routes.getRecords(interval), findMetadataAfter(metadataVersion));
     }
 
     void mergeDelta(DirectoryDelta delta) {

@@ -1,19 +1,18 @@
 package io.orthant.server.placement;
 
-import java.nio.ByteBuffer;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.codec.RecordCodec;
-import java.util.concurrent.TimeUnit;
-import java.io.UncheckedIOException;
-import io.orthant.server.runtime.Workers;
-
-import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
-import java.util.zip.CRC32C;
 
 /** Keeps the cluster ID and the directory on disk, so that a restart needs neither seeds nor the controller (I7). */
 final class DirectoryStore {
@@ -51,8 +50,8 @@ final class DirectoryStore {
             return 0;
         }
         if (!identity.nodeId().equals(environment.nodeId())) {
-            throw new IllegalStateException("the data directory belongs to node " + identity.nodeId() + ", not to "
-                    + environment.nodeId());
+            throw new IllegalStateException(
+                    "the data directory belongs to node " + identity.nodeId() + ", not to " + environment.nodeId());
         }
         if (readRecord(DIRECTORY_FILE) instanceof DirectoryDelta delta) {
             directory.mergeDelta(delta);

@@ -1,22 +1,21 @@
 package io.orthant.server.placement;
 
-import io.orthant.server.runtime.Environment;
 import io.orthant.bitmap.IdInterval;
-import java.util.List;
 import io.orthant.raft.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-
 import io.orthant.server.placement.PlacementMessages.Cursor;
 import io.orthant.server.placement.PlacementMessages.DirectoryReply;
 import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.PlacementMessages.RouteRequest;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports to the controller, which answers with the directory's changes. While it does not answer, this node pulls the
@@ -82,7 +81,8 @@ final class DirectorySync {
         transport.register(DirectoryReply.class, this::handleReply);
         transport.register(
                 DirectoryRequest.class,
-                (sender, request) -> transport.send(sender, Lane.INTERACTIVE, new DirectoryReply(directory.createDelta(request), false)));
+                (sender, request) -> transport.send(
+                        sender, Lane.INTERACTIVE, new DirectoryReply(directory.createDelta(request), false)));
         transport.register(RouteRequest.class, (sender, request) -> sendRoutes(sender, request.interval()));
         environment.loop().execute(this::runPeriod);
     }
@@ -98,7 +98,9 @@ final class DirectorySync {
             return;
         }
         String leaderNodeId = route.leaderNodeId();
-        if (leaderNodeId != null && unansweredPeriodCount <= 1 && transport.send(leaderNodeId, Lane.INTERACTIVE, message)) {
+        if (leaderNodeId != null
+                && unansweredPeriodCount <= 1
+                && transport.send(leaderNodeId, Lane.INTERACTIVE, message)) {
             return;
         }
         for (Member member : route.descriptor().configuration().members()) {
@@ -108,7 +110,10 @@ final class DirectorySync {
 
     /** Sends the routes of the system range and of {@code interval}. */
     void sendRoutes(String nodeId, IdInterval interval) {
-        transport.send(nodeId, Lane.INTERACTIVE, new DirectoryReply(directory.createPartialDelta(interval, Long.MAX_VALUE), false));
+        transport.send(
+                nodeId,
+                Lane.INTERACTIVE,
+                new DirectoryReply(directory.createPartialDelta(interval, Long.MAX_VALUE), false));
     }
 
     void scheduleReport() {
@@ -158,7 +163,8 @@ final class DirectorySync {
                     directory.getBootId(),
                     membership.hasJoinedEmpty(),
                     ranges,
-                    new DirectoryRequest(controllerCursor, directory.getMetadata().version())));
+                    new DirectoryRequest(
+                            controllerCursor, directory.getMetadata().version())));
         }
     }
 
@@ -169,7 +175,10 @@ final class DirectorySync {
         }
         remainingPeerPulls--;
         hasPeerAnswered = false;
-        transport.send(peerNodeId, Lane.INTERACTIVE, new DirectoryRequest(peerCursor, directory.getMetadata().version()));
+        transport.send(
+                peerNodeId,
+                Lane.INTERACTIVE,
+                new DirectoryRequest(peerCursor, directory.getMetadata().version()));
     }
 
     private void handleReply(String senderNodeId, DirectoryReply reply) {
@@ -194,15 +203,24 @@ final class DirectorySync {
     private void sendRefresh() {
         IdInterval interval = pendingRefresh;
         pendingRefresh = null;
-        List<Route> routes = interval == null ? List.of() : directory.getRoutes().getRoutes(interval);
+        List<Route> routes =
+                interval == null ? List.of() : directory.getRoutes().getRoutes(interval);
         isRefreshScheduled = !routes.isEmpty();
         if (interval == null || routes.isEmpty()) {
             return;
         }
         RouteRequest request = new RouteRequest(interval);
-        transport.send(pickRandom(pickRandom(routes).descriptor().configuration().members()).nodeId(), Lane.INTERACTIVE, request);
+        transport.send(
+                pickRandom(pickRandom(routes).descriptor().configuration().members())
+                        .nodeId(),
+                Lane.INTERACTIVE,
+                request);
         transport.send(pickRandom(directory.getNodes()).nodeId(), Lane.INTERACTIVE, request);
-        environment.loop().schedule(REFRESH_PERIOD_NANOS * Math.ceilDiv(routes.size(), ROUTES_PER_REFRESH_PERIOD), this::sendRefresh);
+        environment
+                .loop()
+                .schedule(
+                        REFRESH_PERIOD_NANOS * Math.ceilDiv(routes.size(), ROUTES_PER_REFRESH_PERIOD),
+                        this::sendRefresh);
     }
 
     private <T> T pickRandom(List<T> values) {

@@ -1,11 +1,11 @@
 package io.orthant.server.placement;
 
-import java.util.function.BooleanSupplier;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import io.orthant.server.replica.RangeDescriptor;
 
 /** The directory, as the coordinators and the HTTP server see it. */
 final class DirectoryView implements ClusterView {

@@ -1,10 +1,9 @@
 package io.orthant.server.placement;
 
-import java.util.List;
 import io.orthant.raft.Member;
-import io.orthant.server.replica.ReplicaStatus;
-
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.replica.ReplicaStatus;
+import java.util.List;
 
 /** Turns one replica's counters into smoothed rates. */
 final class LoadMeter {

@@ -1,17 +1,5 @@
 package io.orthant.server.placement;
 
-import java.util.concurrent.CompletableFuture;
-import io.orthant.server.runtime.Environment;
-import java.util.List;
-import io.orthant.server.replica.LocalReplicas;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-import java.util.TreeSet;
-
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
@@ -19,7 +7,18 @@ import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
 import io.orthant.server.placement.PlacementMessages.Invitation;
 import io.orthant.server.placement.PlacementMessages.JoinReply;
 import io.orthant.server.placement.PlacementMessages.JoinRequest;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets this node a cluster ID: from its disk, from any member, or by founding. Only an explicit request founds, so a
@@ -113,7 +112,10 @@ final class Membership {
 
     /** Lets a member that has lost its disk find the cluster again, also if it has no seeds. */
     void inviteNode(String nodeId) {
-        transport.send(nodeId, Lane.INTERACTIVE, new Invitation(nodeId, directory.getSelf().address()));
+        transport.send(
+                nodeId,
+                Lane.INTERACTIVE,
+                new Invitation(nodeId, directory.getSelf().address()));
     }
 
     private boolean knowsSystemRange() {
@@ -131,9 +133,11 @@ final class Membership {
             String address = seedAddresses.get(nextSeedIndex);
             if (!isMember) {
                 requestJoin(address);
-            } else if (directory.getNodes().stream().noneMatch(node -> node.address().equals(address))) {
+            } else if (directory.getNodes().stream()
+                    .noneMatch(node -> node.address().equals(address))) {
                 // A seed may have no seeds of its own.
-                transport.sendToAddress(address, new Invitation(null, directory.getSelf().address()));
+                transport.sendToAddress(
+                        address, new Invitation(null, directory.getSelf().address()));
             }
         }
         environment.loop().schedule(JOIN_PERIOD_NANOS, this::contactSeeds);
@@ -152,7 +156,9 @@ final class Membership {
 
     private void handleJoinRequest(JoinRequest request) {
         NodeInfo joiner = request.node();
-        NodeInfo known = joiner.nodeId().equals(environment.nodeId()) ? directory.getSelf() : directory.findNode(joiner.nodeId());
+        NodeInfo known = joiner.nodeId().equals(environment.nodeId())
+                ? directory.getSelf()
+                : directory.findNode(joiner.nodeId());
         String conflictingAddress = null;
         if (known != null && known.state().isRunning() && !known.address().equals(joiner.address())) {
             conflictingAddress = known.address();
@@ -163,7 +169,8 @@ final class Membership {
         DirectoryDelta delta = admits ? directory.createFullDelta() : null;
         boolean isFounding = seedCheck != null || isSavingIdentity;
         transport.sendToAddress(
-                joiner.address(), new JoinReply(request.seedAddress(), clusterId, isFounding, conflictingAddress, delta));
+                joiner.address(),
+                new JoinReply(request.seedAddress(), clusterId, isFounding, conflictingAddress, delta));
     }
 
     private void handleJoinReply(String senderNodeId, JoinReply reply) {
@@ -173,7 +180,8 @@ final class Membership {
             directory.mergeDelta(reply.directory());
             if (!hasJoined()) {
                 hasJoinedEmpty = true;
-                adoptClusterId(reply.clusterId(), () -> LOGGER.info("Joined the cluster through node {}", senderNodeId));
+                adoptClusterId(
+                        reply.clusterId(), () -> LOGGER.info("Joined the cluster through node {}", senderNodeId));
             }
         }
         SeedCheck check = seedCheck;
@@ -186,7 +194,8 @@ final class Membership {
             check.silentSeeds.remove(reply.seedAddress());
         } else {
             // Of two nodes that are asked to found at once, the one with the lower ID does; this one joins it.
-            seedCheck = new SeedCheck(check.silentSeeds, environment.loop().getNanoTime() + SEED_CHECK_NANOS, check.result);
+            seedCheck =
+                    new SeedCheck(check.silentSeeds, environment.loop().getNanoTime() + SEED_CHECK_NANOS, check.result);
         }
     }
 
@@ -197,7 +206,10 @@ final class Membership {
         }
         if (firstConflictNanos == null) {
             firstConflictNanos = now;
-            LOGGER.warn("Node ID {} is in use at {}; waiting for that node to stop", environment.nodeId(), conflictingAddress);
+            LOGGER.warn(
+                    "Node ID {} is in use at {}; waiting for that node to stop",
+                    environment.nodeId(),
+                    conflictingAddress);
         } else if (now - firstConflictNanos > CONFLICT_TIMEOUT_NANOS) {
             stopAsDuplicate(conflictingAddress);
         }
@@ -206,8 +218,9 @@ final class Membership {
     private void stopAsDuplicate(String conflictingAddress) {
         environment
                 .fatalErrorHandler()
-                .accept(new IllegalStateException("node ID " + environment.nodeId() + " is in use by the running node at "
-                        + conflictingAddress + "; give this node another ID and an empty data directory"));
+                .accept(new IllegalStateException(
+                        "node ID " + environment.nodeId() + " is in use by the running node at " + conflictingAddress
+                                + "; give this node another ID and an empty data directory"));
     }
 
     private void advanceSeedCheck(SeedCheck check) {
@@ -256,6 +269,7 @@ final class Membership {
     }
 
     private static OrthantException createConflict(String owner) {
-        return new OrthantException(ErrorCode.CONFLICT, owner + " already belongs to a cluster; init is needed only once");
+        return new OrthantException(
+                ErrorCode.CONFLICT, owner + " already belongs to a cluster; init is needed only once");
     }
 }

@@ -1,11 +1,11 @@
 package io.orthant.server.placement;
 
 import io.orthant.server.replica.LocalReplica;
-import org.jspecify.annotations.Nullable;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.Write;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the system range's metadata for one controller term, one entry at a time. */
 final class MetadataWriter {
@@ -33,7 +33,8 @@ final class MetadataWriter {
             return;
         }
         isWriting = true;
-        Write write = new Write(RangeDescriptor.SYSTEM_INTERVAL, PRODUCER_ID, ++lastSequence, new Operation.PutMetadata(key, value));
+        Write write = new Write(
+                RangeDescriptor.SYSTEM_INTERVAL, PRODUCER_ID, ++lastSequence, new Operation.PutMetadata(key, value));
         systemReplica.proposeWrite(write, (outcome, count) -> {
             isWriting = false;
             if (outcome == Outcome.DONE) {

@@ -1,13 +1,12 @@
 package io.orthant.server.placement;
 
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.policy.ClusterModel;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import io.orthant.client.ErrorCode;
-import io.orthant.client.OrthantException;
-import io.orthant.server.placement.CommandQueue.PendingCommand;
 
 /** The admin commands that change the metadata. Each method advances one and returns whether it has ended. */
 final class NodeCommands {
@@ -44,9 +43,11 @@ final class NodeCommands {
         }
         int voterCount = Math.min(ClusterModel.MAX_REPLICAS, nodes.countActiveNodes());
         List<Route> routes = directory.getRoutes().getRoutesWithSystem();
-        boolean isReplicated = routes.stream().map(ranges::findCurrent).allMatch(range -> range != null
-                && range.assignment == null
-                && range.info.inSyncNodeIds().size() >= voterCount);
+        boolean isReplicated = routes.stream()
+                .map(ranges::findCurrent)
+                .allMatch(range -> range != null
+                        && range.assignment == null
+                        && range.info.inSyncNodeIds().size() >= voterCount);
         if (isReplicated && routes.size() > 1) {
             writer.tryPut(MetadataKeys.FOUNDED, "true", () -> {});
         }
@@ -59,7 +60,8 @@ final class NodeCommands {
                 && values.size() >= MAX_USER_METADATA_ENTRIES
                 && !values.containsKey(command.key())) {
             throw new OrthantException(
-                    ErrorCode.LIMIT_EXCEEDED, "the cluster holds at most " + MAX_USER_METADATA_ENTRIES + " metadata entries");
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the cluster holds at most " + MAX_USER_METADATA_ENTRIES + " metadata entries");
         }
         return writeOnce(pending, 0, MetadataKeys.USER_PREFIX + command.key(), command.value());
     }
@@ -86,7 +88,8 @@ final class NodeCommands {
             throw new OrthantException(ErrorCode.CONFLICT, "node " + nodeId + " was resumed during the drain");
         }
         return !ranges.findNodesWithReplicas().contains(nodeId)
-                && (!command.removesNode() || writeOnce(pending, 1, key, MetadataKeys.getRemovedValue(nodes.getBootId(nodeId))));
+                && (!command.removesNode()
+                        || writeOnce(pending, 1, key, MetadataKeys.getRemovedValue(nodes.getBootId(nodeId))));
     }
 
     /** A drain never lowers the number of replicas. */
@@ -107,7 +110,8 @@ final class NodeCommands {
 
     private void requireMember(String nodeId) {
         if (directory.findMember(nodeId) == null) {
-            throw new OrthantException(ErrorCode.INVALID_REQUEST, "node_id " + nodeId + " is not a member of the cluster");
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "node_id " + nodeId + " is not a member of the cluster");
         }
     }
 

@@ -1,22 +1,21 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import io.orthant.server.runtime.Environment;
-import java.util.HashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.orthant.server.placement.policy.NodeFacts;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-
 import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
 import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
+import io.orthant.server.placement.policy.NodeFacts;
 import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The controller's view of which nodes are alive. It publishes their states through the directory. */
 final class NodeTracker {
@@ -64,7 +63,11 @@ final class NodeTracker {
     }
 
     long getDownNanos() {
-        return Math.max(MIN_DOWN_NANOS, DOWN_REPORT_PERIODS * DirectorySync.getReportPeriodNanos(directory.getNodes().size()));
+        return Math.max(
+                MIN_DOWN_NANOS,
+                DOWN_REPORT_PERIODS
+                        * DirectorySync.getReportPeriodNanos(
+                                directory.getNodes().size()));
     }
 
     long getBootId(String nodeId) {
@@ -83,8 +86,12 @@ final class NodeTracker {
         NodeReport conflicting = entry.conflictingReport;
         entry.conflictingReport = null;
         if (conflicting != null && !conflicting.node().address().equals(node.address())) {
-            LOGGER.warn("Refusing a second node {} at {}", node.nodeId(), conflicting.node().address());
-            transport.sendToAddress(conflicting.node().address(), new DuplicateNodeNotice(conflicting.bootId(), node.address()));
+            LOGGER.warn(
+                    "Refusing a second node {} at {}",
+                    node.nodeId(),
+                    conflicting.node().address());
+            transport.sendToAddress(
+                    conflicting.node().address(), new DuplicateNodeNotice(conflicting.bootId(), node.address()));
             transport.setAddress(node.nodeId(), node.address());
         }
         boolean isBack = known != null && !known.state().isRunning();
@@ -107,8 +114,9 @@ final class NodeTracker {
         long sinceEndNanos = now - entry.leaderBackoffEndNanos;
         if (sinceEndNanos >= 0) {
             boolean isRelapse = sinceEndNanos < 2 * entry.leaderBackoffNanos;
-            entry.leaderBackoffNanos =
-                    isRelapse ? Math.min(2 * entry.leaderBackoffNanos, MAX_LEADER_BACKOFF_NANOS) : MIN_LEADER_BACKOFF_NANOS;
+            entry.leaderBackoffNanos = isRelapse
+                    ? Math.min(2 * entry.leaderBackoffNanos, MAX_LEADER_BACKOFF_NANOS)
+                    : MIN_LEADER_BACKOFF_NANOS;
         }
         entry.leaderBackoffEndNanos = now + entry.leaderBackoffNanos;
     }
@@ -162,7 +170,8 @@ final class NodeTracker {
     NodeFacts getFacts(String nodeId, int usedMoveSlots) {
         NodeInfo node = directory.findNode(nodeId);
         boolean acceptsLeadership = environment.loop().getNanoTime() - getEntry(nodeId).leaderBackoffEndNanos >= 0;
-        return new NodeFacts(nodeId, node == null ? "" : node.zone(), getCondition(nodeId), acceptsLeadership, usedMoveSlots);
+        return new NodeFacts(
+                nodeId, node == null ? "" : node.zone(), getCondition(nodeId), acceptsLeadership, usedMoveSlots);
     }
 
     int countActiveNodes() {

@@ -1,20 +1,19 @@
 package io.orthant.server.placement;
 
-import io.orthant.server.runtime.Environment;
-import java.util.List;
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.LocalReplicas;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.replica.RangeDescriptor;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.PlacementMessages.SurveyReply;
 import io.orthant.server.placement.PlacementMessages.SurveyRequest;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Wires one node's part of this package, and runs the controller while the node leads the system range. */
 public final class Placement {
@@ -40,7 +39,8 @@ public final class Placement {
         this.transport = transport;
         this.replicas = replicas;
         this.options = options;
-        NodeInfo self = new NodeInfo(environment.nodeId(), options.address(), options.httpUrl(), options.zone(), NodeState.UP);
+        NodeInfo self =
+                new NodeInfo(environment.nodeId(), options.address(), options.httpUrl(), options.zone(), NodeState.UP);
         directory = new Directory(self, environment.random().nextLong(1, Long.MAX_VALUE), transport);
         store = new DirectoryStore(environment, directory);
         membership = new Membership(environment, transport, replicas, directory, store, options.seedAddresses());
@@ -122,7 +122,8 @@ public final class Placement {
     private void handleSurvey(String senderNodeId, SurveyRequest request) {
         Controller current = findController();
         if (!request.isForController()) {
-            List<RangeInfo> ranges = monitor.reportLedRanges().stream().map(RangeReport::range).toList();
+            List<RangeInfo> ranges =
+                    monitor.reportLedRanges().stream().map(RangeReport::range).toList();
             transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges));
         } else if (current != null && current.hasHeardFromAll()) {
             transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), current.listRanges()));

@@ -1,13 +1,12 @@
 package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.server.placement.policy.SplitReason;
+import io.orthant.server.transport.Transport.JoinMessage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.orthant.server.placement.policy.SplitReason;
-
-import io.orthant.client.ErrorCode;
-import io.orthant.server.transport.Transport.JoinMessage;
 
 /** The messages of this package. Each is repeated until it has had its effect, so any of them may be lost. */
 public final class PlacementMessages {
@@ -68,7 +67,10 @@ public final class PlacementMessages {
 
     /** Directory entries. Merging is idempotent and commutative. Afterwards the receiver has reached {@code cursor}. */
     public record DirectoryDelta(
-            Cursor cursor, List<MemberRecord> members, List<RouteRecord> routes, @Nullable Metadata metadata) {}
+            Cursor cursor,
+            List<MemberRecord> members,
+            List<RouteRecord> routes,
+            @Nullable Metadata metadata) {}
 
     public record RangeReport(RangeInfo range, boolean isWriteRateMeasured, boolean isEvaluationMeasured) {}
 
@@ -94,7 +96,11 @@ public final class PlacementMessages {
      * @param newMembers the nodes whose addresses the leader may not know yet
      */
     public record MoveDirective(
-            long rangeId, long generation, List<String> voterNodeIds, String leaderNodeId, List<MemberRecord> newMembers) {}
+            long rangeId,
+            long generation,
+            List<String> voterNodeIds,
+            String leaderNodeId,
+            List<MemberRecord> newMembers) {}
 
     public record SplitDirective(long rangeId, long generation, long atId) {}
 

@@ -1,21 +1,20 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayDeque;
+import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.placement.policy.ClusterModel;
-import java.util.Deque;
-import io.orthant.server.runtime.Environment;
 import io.orthant.server.placement.policy.FirstPlacementPolicy;
 import io.orthant.server.placement.policy.LeaderBalancer;
-import java.util.List;
 import io.orthant.server.placement.policy.RepairPolicy;
 import io.orthant.server.placement.policy.ReplicaBalancer;
-import java.util.Set;
 import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.placement.policy.SplitReason;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
-
-import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
 
 /** Runs the policies on the controller's view, each when it is due, and starts what they decide. */
 final class Planner {
@@ -66,9 +65,16 @@ final class Planner {
         if (optimizes) {
             List<RangeInfo> reported = ranges.listRanges();
             boolean isIncomplete = commands.isFirstLoadActive()
-                    || reported.size() < MIN_REPORTED_FRACTION * directory.getRoutes().getRoutesWithSystem().size();
+                    || reported.size()
+                            < MIN_REPORTED_FRACTION
+                                    * directory
+                                            .getRoutes()
+                                            .getRoutesWithSystem()
+                                            .size();
             if (roundCount++ % ROUNDS_PER_SPLIT_ROUND == 0) {
-                splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete).forEach(this::requestSplit);
+                splitPolicy
+                        .planSplits(model, sampleGrowth(reported) || isIncomplete)
+                        .forEach(this::requestSplit);
             } else if (!isIncomplete) {
                 LeaderBalancer.planTransfers(model);
                 if (!commands.isOperatorActive()) {
@@ -80,9 +86,11 @@ final class Planner {
     }
 
     private boolean sampleGrowth(List<RangeInfo> reported) {
-        long totalBytes = reported.stream().mapToLong(range -> range.load().storedBytes()).sum();
+        long totalBytes =
+                reported.stream().mapToLong(range -> range.load().storedBytes()).sum();
         recentTotalBytes.add(totalBytes);
-        return recentTotalBytes.size() <= GROWTH_SAMPLE_COUNT || totalBytes > FAST_GROWTH_FACTOR * recentTotalBytes.remove();
+        return recentTotalBytes.size() <= GROWTH_SAMPLE_COUNT
+                || totalBytes > FAST_GROWTH_FACTOR * recentTotalBytes.remove();
     }
 
     private void requestSplit(SplitPolicy.Split split) {
@@ -94,7 +102,9 @@ final class Planner {
             splittingTailRangeId = split.rangeId();
         }
         transport.send(
-                range.getLeaderNodeId(), Lane.INTERACTIVE, new FindSplitDirective(split.rangeId(), range.getGeneration(), split.reason()));
+                range.getLeaderNodeId(),
+                Lane.INTERACTIVE,
+                new FindSplitDirective(split.rangeId(), range.getGeneration(), split.reason()));
     }
 
     private void markNewTail() {

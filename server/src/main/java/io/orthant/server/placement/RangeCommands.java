@@ -1,28 +1,27 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import io.orthant.server.placement.policy.Assignment;
-import io.orthant.server.placement.policy.ClusterModel;
-import java.util.Comparator;
-import io.orthant.server.runtime.Environment;
-import java.util.HashSet;
-import io.orthant.server.placement.policy.ImportGrid;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
-import java.util.TreeMap;
-import java.util.TreeSet;
-
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.PlacementMessages.SplitDirective;
+import io.orthant.server.placement.policy.Assignment;
 import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.ClusterModel;
+import io.orthant.server.placement.policy.ImportGrid;
 import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The admin commands that split or move ranges. Each method advances one and returns whether it has ended. A split waits
@@ -57,7 +56,8 @@ final class RangeCommands {
     private long operatorQuietEndNanos;
     private long importQuietEndNanos;
 
-    RangeCommands(Environment environment, Transport transport, Directory directory, NodeTracker nodes, RangeTracker ranges) {
+    RangeCommands(
+            Environment environment, Transport transport, Directory directory, NodeTracker nodes, RangeTracker ranges) {
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
@@ -86,7 +86,10 @@ final class RangeCommands {
             if (range != null && range.assignment == null && !range.hasLearners()) {
                 reservedRangeIds.add(rangeId);
                 long atId = List.copyOf(bounds).get(bounds.size() / 2);
-                transport.send(range.getLeaderNodeId(), Lane.INTERACTIVE, new SplitDirective(rangeId, range.getGeneration(), atId));
+                transport.send(
+                        range.getLeaderNodeId(),
+                        Lane.INTERACTIVE,
+                        new SplitDirective(rangeId, range.getGeneration(), atId));
             }
         });
         Set<Long> reserved = new HashSet<>(reservedRangeIds);
@@ -165,7 +168,9 @@ final class RangeCommands {
 
     private void requireBounds(Route route, List<Long> bounds) {
         if (!bounds.isEmpty()) {
-            boundsByRangeId.computeIfAbsent(route.getRangeId(), id -> new TreeSet<>()).addAll(bounds);
+            boundsByRangeId
+                    .computeIfAbsent(route.getRangeId(), id -> new TreeSet<>())
+                    .addAll(bounds);
         }
     }
 
@@ -178,11 +183,13 @@ final class RangeCommands {
         if (!hasSource && !hasTarget) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
-                    "from_node " + command.fromNodeId() + " has no replica of range " + command.rangeId() + ", which is on " + voters);
+                    "from_node " + command.fromNodeId() + " has no replica of range " + command.rangeId()
+                            + ", which is on " + voters);
         }
         if (voters.size() < voterCount - 1) {
             throw new OrthantException(
-                    ErrorCode.CONFLICT, "to_node " + command.toNodeId() + " already has a replica of range " + command.rangeId());
+                    ErrorCode.CONFLICT,
+                    "to_node " + command.toNodeId() + " already has a replica of range " + command.rangeId());
         }
         voters.sort(Comparator.comparing(nodeId -> !range.info.inSyncNodeIds().contains(nodeId)));
         List<String> selected = new ArrayList<>(voters.subList(0, voterCount - 1));
@@ -192,7 +199,8 @@ final class RangeCommands {
 
     private void requireMember(String field, String nodeId) {
         if (directory.findMember(nodeId) == null) {
-            throw new OrthantException(ErrorCode.INVALID_REQUEST, field + " " + nodeId + " is not a member of the cluster");
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, field + " " + nodeId + " is not a member of the cluster");
         }
     }
 }

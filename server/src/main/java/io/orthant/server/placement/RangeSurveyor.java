@@ -1,22 +1,21 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import io.orthant.raft.Configuration;
+import io.orthant.server.placement.PlacementMessages.SurveyReply;
+import io.orthant.server.placement.PlacementMessages.SurveyRequest;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
 import java.util.TreeSet;
-
-import io.orthant.server.placement.PlacementMessages.SurveyReply;
-import io.orthant.server.placement.PlacementMessages.SurveyRequest;
-import io.orthant.server.transport.Transport.Lane;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the current state of all ranges from their leaders. */
 final class RangeSurveyor {
@@ -94,7 +93,8 @@ final class RangeSurveyor {
         directory.getNodes().forEach(node -> nodeIds.add(node.nodeId()));
         directory.getRoutes().getRoutesWithSystem().forEach(route -> nodeIds.add(route.getPreferredNodeId()));
         for (String nodeId : nodeIds) {
-            // A node that is marked as down is asked, since the mark may be stale, but only awaited if a range lacks a leader.
+            // A node that is marked as down is asked, since the mark may be stale, but only awaited if a range lacks a
+            // leader.
             if (transport.send(nodeId, Lane.INTERACTIVE, new SurveyRequest(survey.id, false))) {
                 survey.silentNodeIds.add(nodeId);
             }
@@ -109,7 +109,9 @@ final class RangeSurveyor {
         for (RangeInfo range : reply.ranges()) {
             directory.getRoutes().learnRoute(range.descriptor(), range.leaderNodeId(), range.term());
             survey.rangesById.merge(
-                    range.descriptor().getRangeId(), range, (known, other) -> other.term() > known.term() ? other : known);
+                    range.descriptor().getRangeId(),
+                    range,
+                    (known, other) -> other.term() > known.term() ? other : known);
         }
         if (survey.isDirect) {
             markAnswered(survey, senderNodeId);
@@ -149,7 +151,8 @@ final class RangeSurveyor {
                 List<String> inSyncNodeIds = reported.inSyncNodeIds().stream()
                         .filter(nodeId -> configuration.findMember(nodeId) != null)
                         .toList();
-                ranges.add(new RangeInfo(route.descriptor(), reported.leaderNodeId(), reported.term(), inSyncNodeIds, reported.load()));
+                ranges.add(new RangeInfo(
+                        route.descriptor(), reported.leaderNodeId(), reported.term(), inSyncNodeIds, reported.load()));
             }
         }
         return ranges;

@@ -1,33 +1,32 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
+import io.orthant.server.placement.PlacementMessages.MoveDirective;
+import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.policy.Assignment;
+import io.orthant.server.placement.policy.Assignment.Reason;
 import io.orthant.server.placement.policy.ClusterModel;
+import io.orthant.server.placement.policy.NodeFacts;
+import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.placement.policy.RangeFacts;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.orthant.server.placement.policy.NodeFacts;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.orthant.server.placement.policy.RangeFacts;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.Transport;
 import java.util.TreeMap;
-
-import io.orthant.server.placement.PlacementMessages.MemberRecord;
-import io.orthant.server.placement.PlacementMessages.MoveDirective;
-import io.orthant.server.placement.PlacementMessages.RangeReport;
-import io.orthant.server.placement.policy.Assignment.Reason;
-import io.orthant.server.placement.policy.NodeFacts.Condition;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
-import io.orthant.server.transport.Transport.Lane;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The controller's view of the ranges. It drives each assignment by answering every report with a directive. */
 final class RangeTracker {
@@ -93,12 +92,15 @@ final class RangeTracker {
         directory.getRoutes().learnRoute(info.descriptor(), info.leaderNodeId(), info.term());
         TrackedRange known = rangesById.get(info.descriptor().getRangeId());
         if (info.leaderNodeId() == null
-                || (known != null && (info.term() < known.info.term() || info.descriptor().getGeneration() < known.getGeneration()))) {
+                || (known != null
+                        && (info.term() < known.info.term()
+                                || info.descriptor().getGeneration() < known.getGeneration()))) {
             return false;
         }
         TrackedRange range = known == null ? new TrackedRange(info, now) : known;
         rangesById.put(range.getRangeId(), range);
-        boolean isNews = known == null || range.getGeneration() != info.descriptor().getGeneration();
+        boolean isNews =
+                known == null || range.getGeneration() != info.descriptor().getGeneration();
         if (!isNews && range.assignment == null && !range.getLeaderNodeId().equals(info.leaderNodeId())) {
             // The old leader paused, or stepped down because of its disk.
             nodes.backOffLeadership(range.getLeaderNodeId());
@@ -117,7 +119,10 @@ final class RangeTracker {
         LOGGER.debug("Range {} on {}: {}", assignment.rangeId(), range.info.getVoterNodeIds(), assignment);
         environment
                 .metrics()
-                .counter("orthant.placement.assignments", "reason", assignment.reason().name().toLowerCase(Locale.ROOT))
+                .counter(
+                        "orthant.placement.assignments",
+                        "reason",
+                        assignment.reason().name().toLowerCase(Locale.ROOT))
                 .increment();
         if (assignment.reason() == Reason.FIRST_PLACEMENT) {
             range.awaitsPlacement = false;
@@ -164,7 +169,8 @@ final class RangeTracker {
             int slotCount = ClusterModel.getMoveSlots(facts.storedBytes());
             boolean isSending = false;
             for (String nodeId : facts.voterNodeIds()) {
-                boolean isReceiving = range.assignment != null && !range.info.getVoterNodeIds().contains(nodeId);
+                boolean isReceiving = range.assignment != null
+                        && !range.info.getVoterNodeIds().contains(nodeId);
                 moveSlotsByNodeId.merge(nodeId, isReceiving ? slotCount : 0, Integer::sum);
                 isSending |= isReceiving;
             }
@@ -226,6 +232,10 @@ final class RangeTracker {
                 range.getLeaderNodeId(),
                 Lane.INTERACTIVE,
                 new MoveDirective(
-                        range.getRangeId(), range.getGeneration(), assignment.voterNodeIds(), assignment.leaderNodeId(), members));
+                        range.getRangeId(),
+                        range.getGeneration(),
+                        assignment.voterNodeIds(),
+                        assignment.leaderNodeId(),
+                        members));
     }
 }

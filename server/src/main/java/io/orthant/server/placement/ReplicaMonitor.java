@@ -1,22 +1,21 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import io.orthant.server.runtime.Environment;
-import java.util.HashMap;
-import java.util.List;
+import io.orthant.raft.Member;
+import io.orthant.server.placement.PlacementMessages.Metadata;
+import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.LocalReplicas;
-import java.util.Map;
-import io.orthant.raft.Member;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
 import io.orthant.server.replica.ReplicaStatus;
+import io.orthant.server.runtime.Environment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeSet;
-
-import io.orthant.server.placement.PlacementMessages.Metadata;
-import io.orthant.server.placement.PlacementMessages.RangeReport;
+import java.util.concurrent.TimeUnit;
 
 /** Connects the local replicas with the directory: measures them, publishes their state, and deletes removed ones. */
 final class ReplicaMonitor {
@@ -54,7 +53,10 @@ final class ReplicaMonitor {
     /** Records the replica's descriptor and leader, and the system range's metadata, in the directory. */
     void publishReplica(LocalReplica replica) {
         ReplicaStatus status = replica.getStatus();
-        directory.getRoutes().learnRoute(status.descriptor(), status.leaderNodeId(), status.leaderNodeId() == null ? 0 : status.term());
+        directory
+                .getRoutes()
+                .learnRoute(
+                        status.descriptor(), status.leaderNodeId(), status.leaderNodeId() == null ? 0 : status.term());
         if (status.descriptor().getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID) {
             ReadView view = replica.getView();
             directory.mergeMetadata(new Metadata(view.appliedIndex(), view.metadata()));
@@ -76,7 +78,9 @@ final class ReplicaMonitor {
 
     private LoadMeter getMeter(ReplicaStatus status) {
         LoadMeter meter = metersByRangeId.get(status.descriptor().getRangeId());
-        return meter != null && meter.hasSameBounds(status) ? meter : new LoadMeter(status, environment.loop().getNanoTime());
+        return meter != null && meter.hasSameBounds(status)
+                ? meter
+                : new LoadMeter(status, environment.loop().getNanoTime());
     }
 
     private void sampleReplicas() {

@@ -1,19 +1,18 @@
 package io.orthant.server.placement;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Configuration;
+import io.orthant.server.placement.PlacementMessages.RouteRecord;
+import io.orthant.server.replica.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.Collection;
-import io.orthant.raft.Configuration;
-import io.orthant.bitmap.IdInterval;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.orthant.server.replica.RangeDescriptor;
 import java.util.TreeMap;
-
-import io.orthant.server.placement.PlacementMessages.RouteRecord;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each user ID, the newest descriptor that this node has seen. Ranges never merge, so every bound that was ever
@@ -120,7 +119,8 @@ final class RouteTable {
         }
     }
 
-    private void updateEntry(long key, Entry known, Configuration configuration, @Nullable String leaderNodeId, long term) {
+    private void updateEntry(
+            long key, Entry known, Configuration configuration, @Nullable String leaderNodeId, long term) {
         long knownGeneration = known.route.descriptor().getGeneration();
         if (configuration.generation() < knownGeneration) {
             return;
@@ -141,7 +141,8 @@ final class RouteTable {
 
     /** Cuts the entry that contains {@code firstId}. Both halves keep its members until newer ones are learned. */
     private void addBound(long firstId) {
-        Entry parent = Objects.requireNonNull(entriesByFirstId.floorEntry(firstId)).getValue();
+        Entry parent =
+                Objects.requireNonNull(entriesByFirstId.floorEntry(firstId)).getValue();
         IdInterval bounds = parent.route.getInterval();
         if (bounds.firstId() != firstId) {
             Route left = withInterval(parent.route, new IdInterval(bounds.firstId(), firstId - 1));

@@ -1,11 +1,10 @@
 package io.orthant.server.placement;
 
-import io.orthant.server.placement.policy.Assignment;
 import io.orthant.raft.Configuration;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.policy.Assignment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What the controller remembers of one range. */
 final class TrackedRange {

@@ -1,5 +1,7 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -7,9 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-
-import io.orthant.server.placement.policy.Assignment.Reason;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
 
 /** The load of every node, for one planning round. Policies record their decisions in it and see each other's. */
 public final class ClusterModel {
@@ -65,7 +64,8 @@ public final class ClusterModel {
         for (RangeFacts facts : rangeFacts) {
             List<NodeModel> voters = new ArrayList<>();
             facts.voterNodeIds().forEach(nodeId -> voters.add(Objects.requireNonNull(nodesById.get(nodeId))));
-            RangeModel range = new RangeModel(facts, voters, Objects.requireNonNull(nodesById.get(facts.leaderNodeId())));
+            RangeModel range =
+                    new RangeModel(facts, voters, Objects.requireNonNull(nodesById.get(facts.leaderNodeId())));
             ranges.add(range);
             totalBytes += range.bytes;
             totalWriteRate += facts.writtenPairsPerSecond();
@@ -132,7 +132,8 @@ public final class ClusterModel {
     /** Gives {@code range} new voters, of which {@code leader} is one. The range is busy for the rest of the round. */
     void assignRange(RangeModel range, List<NodeModel> voters, NodeModel leader, Reason reason) {
         int slotCount = getMoveSlots(range.facts.storedBytes());
-        List<NodeModel> receivers = voters.stream().filter(node -> !range.voters.contains(node)).toList();
+        List<NodeModel> receivers =
+                voters.stream().filter(node -> !range.voters.contains(node)).toList();
         receivers.forEach(node -> node.usedMoveSlots += slotCount);
         range.leader.usedMoveSlots += receivers.isEmpty() ? 0 : slotCount;
         leader.gainedLeaderCost += leader == range.leader ? 0 : range.leaderCost;

@@ -1,11 +1,10 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-
-import io.orthant.server.placement.policy.Assignment.Reason;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
 
 /** Chooses all replicas of a range that is still empty, so that its data arrives where it can stay. */
 public final class FirstPlacementPolicy {

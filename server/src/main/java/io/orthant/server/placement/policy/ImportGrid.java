@@ -1,7 +1,7 @@
 package io.orthant.server.placement.policy;
 
-import java.util.ArrayList;
 import io.orthant.bitmap.IdInterval;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

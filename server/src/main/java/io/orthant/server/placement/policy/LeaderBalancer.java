@@ -1,5 +1,8 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,13 +11,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-
-import io.orthant.server.placement.policy.Assignment.Reason;
-import io.orthant.server.placement.policy.NodeFacts.Condition;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out the cost of the ranges that each node leads. Every count waits for the node with the highest.
@@ -34,7 +33,11 @@ public final class LeaderBalancer {
     private static final int MAX_CHAIN_LENGTH = 5;
 
     /** {@code node} takes {@code range} from the node of {@code previous}; both are null at the start of a chain. */
-    private record Step(NodeModel node, @Nullable RangeModel range, @Nullable Step previous, int length) {}
+    private record Step(
+            NodeModel node,
+            @Nullable RangeModel range,
+            @Nullable Step previous,
+            int length) {}
 
     private final ClusterModel model;
 
@@ -50,7 +53,8 @@ public final class LeaderBalancer {
         balancer.evacuateDrainingNodes();
         List<NodeModel> sources = new ArrayList<>(model.activeNodes);
         sources.sort(Comparator.comparingDouble(node -> -node.leaderCost));
-        double meanCost = sources.stream().mapToDouble(node -> node.leaderCost).average().orElse(0);
+        double meanCost =
+                sources.stream().mapToDouble(node -> node.leaderCost).average().orElse(0);
         for (NodeModel source : sources) {
             boolean hasImproved = true;
             while (hasImproved && source.leaderCost > meanCost) {
@@ -88,7 +92,8 @@ public final class LeaderBalancer {
                         continue;
                     }
                     Step next = new Step(follower, range, step, step.length + 1);
-                    double endCost = follower.leaderCost + range.leaderCost - (follower == source ? getFirstCost(next) : 0);
+                    double endCost =
+                            follower.leaderCost + range.leaderCost - (follower == source ? getFirstCost(next) : 0);
                     if (endCost < lowestEndCost) {
                         end = next;
                         lowestEndCost = endCost;

@@ -1,9 +1,8 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.NodeFacts.Condition;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.orthant.server.placement.policy.NodeFacts.Condition;
 
 /** A node with the load that it has once all assignments so far are carried out. */
 final class NodeModel {

@@ -1,9 +1,8 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
 
 /** A range with the voters that it has once all assignments so far are carried out. */
 final class RangeModel {

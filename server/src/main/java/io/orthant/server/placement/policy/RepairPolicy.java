@@ -1,15 +1,14 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-
-import io.orthant.server.placement.policy.Assignment.Reason;
-import io.orthant.server.placement.policy.NodeFacts.Condition;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
 
 /**
  * Gives every range three voters in different zones, on nodes that are neither dead nor draining. It removes a voter

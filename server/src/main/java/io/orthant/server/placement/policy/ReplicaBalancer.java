@@ -1,16 +1,15 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.Assignment.Reason;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-
-import io.orthant.server.placement.policy.Assignment.Reason;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out stored bytes and applied writes. Each move lowers the sum of the squares of both, over all nodes, by a
@@ -31,12 +30,13 @@ public final class ReplicaBalancer {
 
     public static void planMoves(ClusterModel model) {
         List<NodeModel> sources = new ArrayList<>(model.activeNodes);
-        sources.sort(Comparator.comparingDouble(node ->
-                -Math.max(node.bytes / model.getMeanBytes(), node.writeRate / model.getReferenceWriteRate())));
+        sources.sort(Comparator.comparingDouble(
+                node -> -Math.max(node.bytes / model.getMeanBytes(), node.writeRate / model.getReferenceWriteRate())));
         Set<NodeModel> candidates = findCandidates(model);
         // Unequal zones can keep the most loaded nodes loaded for good, so each zone gets its share of the sources.
         Map<String, Integer> sourceCountsByZone = new HashMap<>();
-        long zoneCount = sources.stream().map(node -> node.facts.zone()).distinct().count();
+        long zoneCount =
+                sources.stream().map(node -> node.facts.zone()).distinct().count();
         for (NodeModel source : sources) {
             if (sourceCountsByZone.merge(source.facts.zone(), 1, Integer::sum) > Math.ceilDiv(MAX_SOURCES, zoneCount)) {
                 continue;
@@ -94,7 +94,9 @@ public final class ReplicaBalancer {
                     continue;
                 }
                 // Among similar moves, prefer one that keeps the leader and adds no new pair of peers.
-                long peerCount = others.stream().filter(voter -> target.countSharedRanges(voter) > 0).count();
+                long peerCount = others.stream()
+                        .filter(voter -> target.countSharedRanges(voter) > 0)
+                        .count();
                 gain *= 1 + 0.25 * peerCount + (range.leader == source ? 0 : 0.25);
                 if (best == null || gain > best.gain) {
                     best = new Move(range, target, gain);

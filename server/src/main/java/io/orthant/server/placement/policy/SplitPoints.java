@@ -1,10 +1,9 @@
 package io.orthant.server.placement.policy;
 
-import java.util.Arrays;
 import io.orthant.bitmap.IdInterval;
-import java.util.function.ToLongFunction;
-
+import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /** Finds where a range's leader cuts it. Every result is a chunk bound strictly inside the range. */
 public final class SplitPoints {
@@ -48,7 +47,8 @@ public final class SplitPoints {
         };
     }
 
-    private static OptionalLong findUserMedian(IdInterval range, ToLongFunction<IdInterval> userCounter, long userCount) {
+    private static OptionalLong findUserMedian(
+            IdInterval range, ToLongFunction<IdInterval> userCounter, long userCount) {
         long chunk = findChunkOfUser(range, userCounter, (userCount + 1) / 2);
         long countBefore = countBelow(range, userCounter, chunk);
         long countAfter = userCount - countBelow(range, userCounter, chunk + 1);
@@ -62,7 +62,8 @@ public final class SplitPoints {
     private static OptionalLong findTailEnd(IdInterval range, ToLongFunction<IdInterval> userCounter, long userCount) {
         long lastChunk = findChunkOfUser(range, userCounter, userCount);
         long spannedChunks = lastChunk - findChunkOfUser(range, userCounter, 1);
-        if (lastChunk == range.lastId() >>> CHUNK_BITS || (spannedChunks << CHUNK_BITS) / userCount > MAX_SEQUENTIAL_SPACING) {
+        if (lastChunk == range.lastId() >>> CHUNK_BITS
+                || (spannedChunks << CHUNK_BITS) / userCount > MAX_SEQUENTIAL_SPACING) {
             return OptionalLong.empty();
         }
         return OptionalLong.of((lastChunk + 1) << CHUNK_BITS);
@@ -93,7 +94,8 @@ public final class SplitPoints {
     }
 
     private static double getSmallerFraction(long[] samples, long bound) {
-        long countBelow = Arrays.stream(samples).filter(userId -> userId < bound).count();
+        long countBelow =
+                Arrays.stream(samples).filter(userId -> userId < bound).count();
         return (double) Math.min(countBelow, samples.length - countBelow) / samples.length;
     }
 

@@ -1,11 +1,10 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
 
 /**
  * Decides which ranges split. Ranges never merge and each one adds to the cost of every count, so a range splits for
@@ -87,7 +86,9 @@ public final class SplitPolicy {
         if (range.facts.storedBytes() > rangeBytes) {
             return SplitReason.SIZE;
         }
-        return range.facts.isLast() && range.facts.storedBytes() > getImportRangeBytes(nodeCount) ? SplitReason.TAIL : null;
+        return range.facts.isLast() && range.facts.storedBytes() > getImportRangeBytes(nodeCount)
+                ? SplitReason.TAIL
+                : null;
     }
 
     private static boolean isWriteHeavy(ClusterModel model, RangeModel range) {

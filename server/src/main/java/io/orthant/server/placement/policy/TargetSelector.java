@@ -2,8 +2,8 @@ package io.orthant.server.placement.policy;
 
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for one more replica of a range: another zone first, then low load and existing peers. */
 final class TargetSelector {
@@ -42,7 +42,8 @@ final class TargetSelector {
             }
             double score = getLoad(model, node);
             if (peers.contains(node)) {
-                score -= countPreferredPeers(node, otherVoters) * PEER_BONUS_RANGES * range.bytes / model.getMeanBytes();
+                score -=
+                        countPreferredPeers(node, otherVoters) * PEER_BONUS_RANGES * range.bytes / model.getMeanBytes();
             }
             if (best == null || score < bestScore) {
                 best = node;
