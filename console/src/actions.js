@@ -1,0 +1,84 @@
+// Saving, exporting and sharing an audience.
+
+import { listTags, postJson, sendRequest } from "./api.js";
+import { FormDialog } from "./dialog.js";
+import { createElement, getElement, showNotification } from "./dom.js";
+import { formatBytes, formatCount } from "./format.js";
+
+/** A save rewrites the tag in every range, which takes longer than a count. */
+const SAVE_TIMEOUT_MILLIS = 60_000;
+
+/** The browser reads the blob after the click has returned. */
+const DOWNLOAD_URL_LIFETIME_MILLIS = 60_000;
+
+/**
+ * @param {() => string} getExpression
+ * @param {() => void} handleSave
+ */
+export function connectSaveButton(getExpression, handleSave) {
+  const input = getElement("save-tag", HTMLInputElement);
+  const submitButton = getElement("save-submit", HTMLButtonElement);
+  let isReplacementConfirmed = false;
+  const setConfirmed = (/** @type {boolean} */ isConfirmed) => {
+    isReplacementConfirmed = isConfirmed;
+    submitButton.textContent = isConfirmed ? "Replace" : "Save";
+    dialog.showMessage("", false);
+  };
+  const dialog = new FormDialog("save-dialog", async (signal) => {
+    const tag = input.value.trim().normalize("NFC");
+    const [existing] = (await listTags({ prefix: tag }, 1, signal)).tags;
+    if (existing?.tag === tag && !isReplacementConfirmed) {
+      setConfirmed(true);
+      dialog.showMessage(`This tag exists, with ${formatCount(existing.count)} users. Replace them?`, true);
+      return false;
+    }
+    const { count } = await postJson("tags/save", {
+      tag,
+      expression: getExpression(),
+      timeout_ms: SAVE_TIMEOUT_MILLIS,
+    });
+    showNotification(`Saved ${formatCount(count)} users as ${tag}`);
+    handleSave();
+    return true;
+  });
+  input.addEventListener("input", () => setConfirmed(false));
+  getElement("save", HTMLButtonElement).addEventListener("click", () => {
+    setConfirmed(false);
+    dialog.open();
+  });
+}
+
+/** @param {() => string} getExpression */
+export function connectExportButton(getExpression) {
+  const dialog = new FormDialog("export-dialog", async (signal) => {
+    const format = getElement("export-format", HTMLSelectElement).value;
+    const response = await sendRequest("export", { expression: getExpression(), format }, signal);
+    let byteCount = 0;
+    const progress = new TransformStream({
+      transform(chunk, controller) {
+        byteCount += chunk.length;
+        dialog.showMessage(`Received ${formatBytes(byteCount)}`, false);
+        controller.enqueue(chunk);
+      },
+    });
+    const blob = await new Response(response.body?.pipeThrough(progress)).blob().catch(() => {
+      throw new Error("The export failed midway, and nothing was saved. Try again, or use orthant export.");
+    });
+    const href = URL.createObjectURL(blob);
+    createElement("a", { href, download: format === "text" ? "audience.txt" : "audience.roaring64" }).click();
+    setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_URL_LIFETIME_MILLIS);
+    return true;
+  });
+  getElement("export", HTMLButtonElement).addEventListener("click", () => dialog.open());
+}
+
+export function connectLinkButton() {
+  getElement("copy-link", HTMLButtonElement).addEventListener("click", async () => {
+    try {
+      await navigator.clipboard.writeText(location.href);
+      showNotification("Link copied");
+    } catch {
+      showNotification("The browser refused the clipboard. The address bar holds the link.");
+    }
+  });
+}

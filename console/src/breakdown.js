@@ -1,0 +1,72 @@
+// The bar chart of an audience's largest tags, compared with all users.
+
+import { listTags, postJson } from "./api.js";
+import { createElement, createPlaceholder, createTable, setVariables } from "./dom.js";
+import { computeShare, formatCount, formatDecimal, formatShare } from "./format.js";
+
+/** @typedef {{ count: number, tags: import("./api.js").TagCount[] }} Breakdown */
+
+const TOP_TAG_COUNT = 12;
+const MAX_GROUP_COUNT = 8;
+const GROUP_SCAN_PAGE_SIZE = 50;
+
+/** An index within this factor of 1 is shown as neutral. */
+const NEUTRAL_INDEX_FACTOR = 1.1;
+
+/**
+ * @param {string} expression
+ * @param {string} prefix
+ * @param {(tag: string) => void} selectTag
+ * @param {AbortSignal} signal
+ */
+export async function loadBreakdown(expression, prefix, selectTag, signal) {
+  /** @type {Breakdown} */
+  const audience = await postJson("breakdown", { expression, prefix: prefix || null, top: TOP_TAG_COUNT }, signal);
+  if (audience.count === 0 || audience.tags.length === 0) {
+    return createPlaceholder(audience.count === 0 ? "The audience is empty." : "No tag matches this prefix.");
+  }
+  /** @type {Breakdown} */
+  const all = await postJson("breakdown", { expression: "ALL", tags: audience.tags.map(({ tag }) => tag) }, signal);
+  const baselines = new Map(all.tags.map(({ tag, count }) => [tag, computeShare(count, all.count)]));
+  const scale = Math.max(computeShare(audience.tags[0].count, audience.count), ...baselines.values());
+  const rows = audience.tags.map(({ tag, count }) => {
+    const share = computeShare(count, audience.count);
+    const baseline = baselines.get(tag) ?? 0;
+    const bar = createElement("div", { className: "bar" }, createElement("span"), createElement("i"));
+    const title = `Narrow the audience to ${tag}`;
+    return [
+      createElement("button", { className: "link", title, onclick: () => selectTag(tag) }, tag),
+      setVariables(bar, { share: computeShare(share, scale), baseline: computeShare(baseline, scale) }),
+      formatCount(count),
+      formatShare(share),
+      createIndex(computeShare(share, baseline)),
+    ];
+  });
+  const table = createTable("breakdown-table", ["Tag", "", "Users", "Share", "Index"], rows);
+  table.createCaption().append("The mark is the tag's share of all users; the index divides the bar by it.");
+  return table;
+}
+
+/** @param {number} index */
+function createIndex(index) {
+  const direction = index > NEUTRAL_INDEX_FACTOR ? "above" : index < 1 / NEUTRAL_INDEX_FACTOR ? "below" : "";
+  return createElement("span", { className: `index ${direction}` }, `${formatDecimal(index)}×`);
+}
+
+/** Returns the first prefixes of the form `name:`, skipping over the rest of each group. */
+export async function listTagGroups() {
+  /** @type {Set<string>} */
+  const groups = new Set();
+  /** @type {string | null} */
+  let fromTag = "";
+  for (let pageCount = 0; fromTag !== null && pageCount < MAX_GROUP_COUNT; pageCount++) {
+    const page = await listTags({ from_tag: fromTag }, GROUP_SCAN_PAGE_SIZE);
+    const prefixes = page.tags.map(({ tag }) => tag.slice(0, tag.indexOf(":") + 1));
+    for (const prefix of prefixes.filter(Boolean)) {
+      groups.add(prefix);
+    }
+    const lastPrefix = prefixes.at(-1);
+    fromTag = lastPrefix && page.next_tag?.startsWith(lastPrefix) ? `${lastPrefix}\u{10FFFF}` : page.next_tag;
+  }
+  return [...groups].slice(0, MAX_GROUP_COUNT);
+}

@@ -1,0 +1,39 @@
+// Number formats, in the browser's locale.
+
+export const formatCount = new Intl.NumberFormat(undefined, { maximumFractionDigits: 0 }).format;
+
+export const formatCompact = new Intl.NumberFormat(undefined, { notation: "compact", maximumSignificantDigits: 3 })
+  .format;
+
+export const formatDecimal = new Intl.NumberFormat(undefined, { minimumFractionDigits: 2, maximumFractionDigits: 2 })
+  .format;
+
+const formatPercent = new Intl.NumberFormat(undefined, { style: "percent", maximumFractionDigits: 1 }).format;
+
+/**
+ * Returns `part / whole`, or 0 for an empty whole.
+ * @param {number} part
+ * @param {number} whole
+ */
+export function computeShare(part, whole) {
+  return whole === 0 ? 0 : part / whole;
+}
+
+/**
+ * Shows 0% and 100% only when they are exact.
+ * @param {number} share
+ */
+export function formatShare(share) {
+  const step = 0.001;
+  if (share > 0 && share < step) {
+    return `<${formatPercent(step)}`;
+  }
+  return share < 1 && share > 1 - step ? `>${formatPercent(1 - step)}` : formatPercent(share);
+}
+
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  const units = ["B", "kB", "MB", "GB", "TB"];
+  const index = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
+  return `${(byteCount / 1000 ** index).toLocaleString(undefined, { maximumSignificantDigits: 3 })} ${units[index]}`;
+}

@@ -1,0 +1,110 @@
+// The chart of ranges along the ID space: their load above, and a row of replicas for each node.
+
+import { createElement, setVariables } from "./dom.js";
+import { computeShare, formatBytes, formatCompact, formatCount, formatDecimal } from "./format.js";
+
+/**
+ * @typedef {object} RangeStatus
+ * @property {string} range_id
+ * @property {string} from_id
+ * @property {string | null} to_id
+ * @property {string[]} replicas
+ * @property {string | null} leader
+ * @property {string[]} in_sync_replicas
+ * @property {string[]} learners
+ * @property {number} stored_bytes
+ * @property {number} updates_per_second
+ * @property {number} evaluation_cores
+ */
+/** @typedef {keyof typeof METRIC_FORMATS} Metric */
+
+export const METRIC_FORMATS = {
+  stored_bytes: formatBytes,
+  updates_per_second: (/** @type {number} */ rate) => `${formatCompact(Math.round(rate))}/s`,
+  evaluation_cores: (/** @type {number} */ cores) => `${formatDecimal(cores)} cores`,
+};
+
+/** Widths follow ID spans within this factor of the median, so that a sparse range does not hide the others. */
+const MAX_WIDTH_FACTOR = 4;
+
+const AXIS_LABEL_COUNT = 8;
+
+/** @param {RangeStatus} range */
+export function formatBounds(range) {
+  return `${formatCount(BigInt(range.from_id))} – ${range.to_id === null ? "end" : formatCount(BigInt(range.to_id))}`;
+}
+
+/**
+ * @param {RangeStatus} range
+ * @param {string} nodeId
+ */
+export function getReplicaState(range, nodeId) {
+  if (range.learners.includes(nodeId)) {
+    return "learner";
+  }
+  if (range.leader === nodeId) {
+    return "leader";
+  }
+  return range.in_sync_replicas.includes(nodeId) ? "follower" : "lagging";
+}
+
+/**
+ * Returns each range's horizontal position, as fractions of the chart's width.
+ * @param {RangeStatus[]} ranges
+ */
+function computeColumns(ranges) {
+  const spans = ranges.map(({ from_id, to_id }) => (to_id === null ? null : Number(BigInt(to_id) - BigInt(from_id))));
+  const bounded = spans.filter((span) => span !== null).sort((left, right) => left - right);
+  const median = bounded[Math.floor(bounded.length / 2)] ?? 1;
+  const widths = spans.map((span) =>
+    Math.min(MAX_WIDTH_FACTOR, Math.max(1 / MAX_WIDTH_FACTOR, (span ?? median) / median)),
+  );
+  const totalWidth = widths.reduce((sum, width) => sum + width, 0);
+  let end = 0;
+  return widths.map((width) => {
+    end += width;
+    return { left: (end - width) / totalWidth, width: width / totalWidth };
+  });
+}
+
+/**
+ * @param {RangeStatus[]} ranges
+ * @param {string[]} nodeIds
+ * @param {Metric} metric
+ */
+export function createRangeMap(ranges, nodeIds, metric) {
+  const columns = computeColumns(ranges);
+  const maxLoad = Math.max(0, ...ranges.map((range) => range[metric]));
+  const loadTrack = createElement("div", { className: "track load" });
+  const axis = createElement("div", { className: "track axis" });
+  const tracks = new Map(nodeIds.map((nodeId) => [nodeId, createElement("div", { className: "track" })]));
+  let nextLabelLeft = 0;
+  for (const [index, range] of ranges.entries()) {
+    const column = columns[index];
+    const title = `Range ${range.range_id}: ${formatBounds(range)}, ${METRIC_FORMATS[metric](range[metric])}`;
+    const bar = createElement("span", { className: range.leader === null ? "unavailable" : "", title });
+    loadTrack.append(setVariables(bar, { ...column, share: computeShare(range[metric], maxLoad) }));
+    for (const nodeId of [...range.replicas, ...range.learners]) {
+      const replica = createElement("span", { className: `replica ${getReplicaState(range, nodeId)}`, title });
+      tracks.get(nodeId)?.append(setVariables(replica, column));
+    }
+    if (column.left >= nextLabelLeft && column.left < 0.97) {
+      nextLabelLeft = column.left + 1 / (AXIS_LABEL_COUNT + 1);
+      axis.append(setVariables(createElement("span", {}, formatCompact(BigInt(range.from_id))), column));
+    }
+  }
+  const createLabel = (/** @type {string} */ text) => createElement("span", { className: "track-label" }, text);
+  return createElement(
+    "div",
+    {
+      className: "range-map",
+      role: "img",
+      ariaLabel: "Ranges and their replicas; the tables below hold the same data",
+    },
+    createLabel(METRIC_FORMATS[metric](maxLoad)),
+    loadTrack,
+    createLabel("User ID"),
+    axis,
+    ...[...tracks].flatMap(([nodeId, track]) => [createLabel(nodeId), track]),
+  );
+}

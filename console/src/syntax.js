@@ -1,0 +1,71 @@
+// A tolerant tokenizer for highlighting and completion. The node's parser alone decides what is valid.
+
+/** @typedef {"space" | "keyword" | "tag" | "pattern" | "number" | "punctuation"} TokenKind */
+/** @typedef {{ kind: TokenKind, text: string, start: number, end: number, name: string }} Token */
+
+const KEYWORD = /^(and|or|xor|not|but|all|any|at_least)$/i;
+const BARE = String.raw`[\p{L}\p{Nd}\p{Mn}\p{Mc}_:.\/=\-]+`;
+const BARE_NAME = new RegExp(`^${BARE}$`, "u");
+const QUOTE_PAIRS = [
+  ['"', '"'],
+  ["'", "'"],
+  ["“”„‟«»", '"“”„‟«»'],
+  ["‘’‚‛‹›", "'‘’‚‛‹›"],
+];
+const QUOTED = QUOTE_PAIRS.map(([open, close]) => String.raw`[${open}]((?:\\.|[^\\${close}])*)[${close}]?`).join("|");
+const TOKEN = new RegExp(String.raw`\s+|(?:(${BARE})|${QUOTED})\*?|.`, "gsu");
+
+/**
+ * Returns tokens that cover all of `text`.
+ * @param {string} text
+ */
+export function splitTokens(text) {
+  /** @type {Token[]} */
+  const tokens = [];
+  for (const match of text.matchAll(TOKEN)) {
+    const [tokenText, bareName, ...quotedNames] = match;
+    const quotedName = quotedNames.find((name) => name !== undefined)?.replace(/\\(.)/gsu, "$1");
+    const name = bareName ?? quotedName;
+    /** @type {TokenKind} */
+    let kind = "tag";
+    if (name === undefined) {
+      kind = tokenText.trim() === "" ? "space" : "punctuation";
+    } else if (tokenText.endsWith("*")) {
+      kind = "pattern";
+    } else if (KEYWORD.test(tokenText)) {
+      kind = "keyword";
+    } else if (/\bat_least\s*\(\s*$/i.test(text.slice(Math.max(0, match.index - 20), match.index))) {
+      kind = "number";
+    }
+    tokens.push({ kind, text: tokenText, start: match.index, end: match.index + tokenText.length, name: name ?? "" });
+  }
+  return tokens;
+}
+
+/**
+ * Returns `name` as it is written in an expression.
+ * @param {string} name
+ */
+export function quoteTag(name) {
+  return BARE_NAME.test(name) && !KEYWORD.test(name) ? name : `"${name.replace(/["\\]/g, "\\$&")}"`;
+}
+
+/**
+ * Returns the distinct tags of `expression`, each as an expression.
+ * @param {string} expression
+ */
+export function listOperands(expression) {
+  const operands = splitTokens(expression)
+    .filter((token) => token.kind === "tag" || token.kind === "pattern")
+    .map((token) => (token.kind === "tag" ? quoteTag(token.name) : `ANY(${token.text})`));
+  return [...new Set(operands)];
+}
+
+/**
+ * Returns whether an operator, as opposed to an operand, may follow `text`.
+ * @param {string} text
+ */
+export function endsWithOperand(text) {
+  const last = splitTokens(text).findLast((token) => token.kind !== "space");
+  return last !== undefined && (last.kind === "tag" || /^(\)|all)$/i.test(last.text));
+}
