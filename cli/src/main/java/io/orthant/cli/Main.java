@@ -1,6 +1,7 @@
 package io.orthant.cli;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.cli.command.BackupCommand;
 import io.orthant.cli.command.BreakdownCommand;
 import io.orthant.cli.command.ClusterCommand;
 import io.orthant.cli.command.CountCommand;
@@ -11,12 +12,14 @@ import io.orthant.cli.command.DropCommand;
 import io.orthant.cli.command.DurationConverter;
 import io.orthant.cli.command.ExportCommand;
 import io.orthant.cli.command.ImportCommand;
+import io.orthant.cli.command.IngestCommand;
 import io.orthant.cli.command.InitCommand;
 import io.orthant.cli.command.MoveCommand;
 import io.orthant.cli.command.NodeCommand;
 import io.orthant.cli.command.NodesCommand;
 import io.orthant.cli.command.OverlapCommand;
 import io.orthant.cli.command.RangesCommand;
+import io.orthant.cli.command.RestoreCommand;
 import io.orthant.cli.command.SaveCommand;
 import io.orthant.cli.command.ServerCommand;
 import io.orthant.cli.command.SplitCommand;
@@ -73,6 +76,9 @@ public final class Main {
             RangesCommand.class,
             SplitCommand.class,
             MoveCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            IngestCommand.class,
             GenerateCompletion.class);
 
     private Main() {}

@@ -33,6 +33,7 @@ final class PairCollector {
         }
     }
 
+    private final TableLayout layout;
     private final ImportBatch.Sink sink;
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
 
@@ -44,7 +45,8 @@ final class PairCollector {
     private boolean hasAdds;
     private boolean hasRemoves;
 
-    PairCollector(ImportBatch.Sink sink) {
+    PairCollector(TableLayout layout, ImportBatch.Sink sink) {
+        this.layout = layout;
         this.sink = sink;
     }
 
@@ -80,7 +82,8 @@ final class PairCollector {
     void flushBatch(long lineNumber) {
         rowsByTag.values().forEach(this::appendUpdate);
         if (!updates.isEmpty()) {
-            sink.acceptBatch(new ImportBatch(updates.build(), rowCount, hasAdds, hasRemoves, "line " + lineNumber));
+            sink.acceptBatch(
+                    new ImportBatch(updates.build(), rowCount, hasAdds, hasRemoves, layout.describeRow(lineNumber)));
         }
         rowsByTag.clear();
         tableBytes = 0;

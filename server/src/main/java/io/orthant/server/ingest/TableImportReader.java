@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -28,7 +29,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
      * Appended as a last line. The parser closes an open quote silently at the end of the input, which would hide every
      * row after it; that also hides this marker, a Unicode noncharacter.
      */
-    private static final char END_MARKER = '\uFFFF';
+    static final char END_MARKER = '\uFFFF';
 
     /** What the decoder substitutes for bytes that are not UTF-8. Finding it in a field gives the exact line. */
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
@@ -58,7 +59,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     private TableImportReader(TableLayout layout, @Nullable String tagParameter, ImportBatch.Sink sink) {
         this.layout = layout;
         this.tagParameter = tagParameter;
-        collector = new PairCollector(sink);
+        collector = new PairCollector(layout, sink);
     }
 
     /** @param tag the tag of all rows, or null if a column names it */
@@ -74,7 +75,8 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
             // findLayout saw the start of the last of these lines, but not always its end.
             skipLine(reader);
         }
-        new TableImportReader(layout, tag, sink).readRows(reader);
+        new TableImportReader(layout, tag, sink)
+                .readRows(layout.isSingleLine() ? new SingleLineReader(reader) : reader);
     }
 
     private static void skipLine(BufferedReader reader) throws IOException {
@@ -88,7 +90,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
     }
 
-    private void readRows(BufferedReader reader) throws IOException {
+    private void readRows(Reader reader) throws IOException {
         if (tagParameter != null && layout.opColumn() == TableLayout.ABSENT) {
             collector.declareTag(tagParameter);
         }
@@ -99,7 +101,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
                 lineNumber = getLineNumber();
                 hasEnded = isEndMarker;
                 if (rowError != null) {
-                    throw new InvalidImportException(lineNumber, rowError);
+                    throw createRowError(lineNumber, rowError);
                 }
                 if (!isBlank) {
                     collectRow(lineNumber);
@@ -110,14 +112,14 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
             if (cause instanceof Error error) {
                 throw error;
             }
-            throw new InvalidImportException(
+            throw createRowError(
                     getLineNumber(),
                     "malformed quoting or an oversized field: " + (cause == null ? e : cause).getMessage());
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         }
         if (!hasEnded) {
-            throw new InvalidImportException(lineNumber, "a quote is opened and never closed");
+            throw createRowError(lineNumber, "a quote is opened and never closed");
         }
         collector.flushBatch(lineNumber - 1);
     }
@@ -191,7 +193,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else if (op.equalsIgnoreCase("remove")) {
             kind = Kind.REMOVE;
         } else {
-            throw new InvalidImportException(lineNumber, "op is " + TagNames.describe(op) + "; expected add or remove");
+            throw createRowError(lineNumber, "op is " + TagNames.describe(op) + "; expected add or remove");
         }
         if (tagParameter == null) {
             checkEncoding("tag", tag, lineNumber);
@@ -199,7 +201,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         try {
             collector.addRow(kind, tag, rowUserId, lineNumber);
         } catch (IllegalArgumentException e) {
-            throw new InvalidImportException(lineNumber, String.valueOf(e.getMessage()));
+            throw createRowError(lineNumber, String.valueOf(e.getMessage()));
         }
     }
 
@@ -221,7 +223,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private long parseUnusualUserId(long lineNumber) throws InvalidImportException {
         if (userIdText.isEmpty()) {
-            throw new InvalidImportException(lineNumber, "user_id is empty");
+            throw createRowError(lineNumber, "user_id is empty");
         }
         checkEncoding("user_id", userIdText, lineNumber);
         if (EXACT_DECIMAL.matcher(userIdText).matches()) {
@@ -238,15 +240,19 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
             cause = "is in scientific notation, so a spreadsheet has probably dropped digits;"
                     + " export the IDs again from their source, with the column formatted as text";
         }
-        throw new InvalidImportException(lineNumber, "user_id " + TagNames.describe(userIdText) + " " + cause);
+        throw createRowError(lineNumber, "user_id " + TagNames.describe(userIdText) + " " + cause);
     }
 
-    private static void checkEncoding(String column, String value, long lineNumber) throws InvalidImportException {
+    private void checkEncoding(String column, String value, long lineNumber) throws InvalidImportException {
         if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            throw new InvalidImportException(
+            throw createRowError(
                     lineNumber,
                     column + " " + TagNames.describe(value) + " is not valid UTF-8; save the file as UTF-8");
         }
+    }
+
+    private InvalidImportException createRowError(long lineNumber, String cause) {
+        return new InvalidImportException(layout.describeRow(lineNumber) + ": " + cause);
     }
 
     private static boolean isPadding(char character) {

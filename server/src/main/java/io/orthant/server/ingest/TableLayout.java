@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
  * @param columnCount the columns up to the last one that has a name
  * @param hasSpacesAroundQuotes whether the start of the input needs the slower parser that accepts {@code 1, "a"}
+ * @param isSingleLine whether the input is one line of comma-separated IDs
  */
 record TableLayout(
         char separator,
@@ -24,7 +25,8 @@ record TableLayout(
         int userIdColumn,
         int tagColumn,
         int opColumn,
-        boolean hasSpacesAroundQuotes) {
+        boolean hasSpacesAroundQuotes,
+        boolean isSingleLine) {
     static final int ABSENT = -1;
 
     /** Reports have a few lines of title; a header further down is more likely a mistake. */
@@ -36,6 +38,7 @@ record TableLayout(
     private static final String SEPARATORS = ",;\t|";
     private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
     private static final Pattern STARTS_WITH_NUMBER = Pattern.compile("^[\\h\"]*\\d+[\\h\"]*([,;\t|]|$)");
+    private static final Pattern GROUPED_DIGITS = Pattern.compile("[0-9]{1,3}(,[0-9]{3}){1,6}\\s*");
     private static final Pattern SPACE_AROUND_QUOTE = Pattern.compile("(?m)(^|[,;\t|]) +\"|\" +([,;\t|]|$)");
 
     /**
@@ -66,7 +69,15 @@ record TableLayout(
             }
         }
         if (hasTagParameter) {
-            return new TableLayout(',', 0, 1, 0, ABSENT, ABSENT, hasSpaces);
+            if (GROUPED_DIGITS.matcher(sample).matches()) {
+                throw new InvalidImportException(
+                        1,
+                        TagNames.describe(sample.strip())
+                                + " could be several IDs or one with thousands separators; write one ID per line, in plain digits");
+            }
+            boolean isSingleLine =
+                    sample.contains(",") && sample.stripTrailing().lines().count() == 1;
+            return new TableLayout(',', 0, 1, 0, ABSENT, ABSENT, hasSpaces, isSingleLine);
         }
         throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
                 + lines.stream()
@@ -74,6 +85,11 @@ record TableLayout(
                         .findFirst()
                         .map(line -> "the input starts with " + TagNames.describe(line))
                         .orElse("the input is empty"));
+    }
+
+    /** Names a row for the user; in a single line, the reader's rows are its values. */
+    String describeRow(long lineNumber) {
+        return (isSingleLine ? "value " : "line ") + lineNumber;
     }
 
     CsvReader.CsvReaderBuilder createReaderBuilder() {
@@ -122,7 +138,8 @@ record TableLayout(
                                     + " has no tag column; add one, or name the tag in the request");
         }
         int opColumn = findColumn(names, lineNumber, "op", "operation");
-        return new TableLayout(separator, lineNumber, names.size(), userIdColumn, tagColumn, opColumn, hasSpaces);
+        return new TableLayout(
+                separator, lineNumber, names.size(), userIdColumn, tagColumn, opColumn, hasSpaces, false);
     }
 
     private static int findColumn(List<String> names, int lineNumber, String... spellings)

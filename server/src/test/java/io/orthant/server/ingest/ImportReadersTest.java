@@ -52,7 +52,15 @@ class ImportReadersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2\n1\n", "\uFEFF1\r\n\r\n 2", "Buyers\nID\n1\n\"2\"\n", "name;user_id\nx;1\ny;2\n"})
+    @ValueSource(
+            strings = {
+                "1,2\n",
+                "2, 1,2",
+                "2\n1\n",
+                "\uFEFF1\r\n\r\n 2",
+                "Buyers\nID\n1\n\"2\"\n",
+                "name;user_id\nx;1\ny;2\n"
+            })
     void readsIdLists(String text) throws IOException {
         assertThat(readTable(text.getBytes(UTF_8), "a")).isEqualTo(Map.of("a", Set.of(1L, 2L)));
     }
@@ -73,6 +81,10 @@ class ImportReadersTest {
                 Arguments.of("user_id,tag\n1,\"a\"b\n", null, "line 2: malformed quoting"),
                 Arguments.of("1,a\nuser_id,tag\n2,a\n", null, "found no header"),
                 Arguments.of("user_id,tag,Tag\n", null, "both mean tag"),
+                Arguments.of("17,2024\n18,2024\n", "a", "line 1: field 2"),
+                Arguments.of("1,2,x\n", "a", "value 3: user_id \"x\""),
+                Arguments.of("1,234,567\n", "a", "thousands separators"),
+                Arguments.of("1,".repeat(20_000) + "\n2", "a", "on a single line"),
                 Arguments.of("user_id\n1\n", null, "has no tag column"),
                 Arguments.of("", null, "the input is empty"),
                 Arguments.of("user_id,tag\n1,a\n", "b", "omit one of them"),

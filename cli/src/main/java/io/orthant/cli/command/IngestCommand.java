@@ -1,0 +1,77 @@
+package io.orthant.cli.command;
+
+import io.orthant.cli.kafka.KafkaIngest;
+import io.orthant.client.OrthantClient;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "ingest", description = "Apply a stream of updates.", subcommands = IngestCommand.KafkaCommand.class)
+public final class IngestCommand {
+    @Command(
+            name = "kafka",
+            description = {
+                "Apply the records of Kafka topics, in order within each partition.",
+                "A record is JSON: {\"op\": \"add\", \"tag\": \"a\", \"user_ids\": [1, 2]}"
+            })
+    static final class KafkaCommand implements Callable<Integer> {
+        @Option(names = "--bootstrap-servers", required = true, paramLabel = "HOST:PORT", description = "The brokers.")
+        private String bootstrapServers = "";
+
+        @Option(names = "--topic", required = true, split = ",", paramLabel = "TOPIC", description = "Repeatable.")
+        private List<String> topics = List.of();
+
+        @Option(
+                names = "--group",
+                required = true,
+                paramLabel = "GROUP",
+                description = "The consumer group. Use one per Orthant cluster; its processes share the partitions.")
+        private String groupId = "";
+
+        @Option(
+                names = "--consumer-config",
+                paramLabel = "FILE",
+                description = "Properties for the Kafka client, such as TLS and SASL settings.")
+        private @Nullable Path consumerConfigFile;
+
+        @Option(
+                names = "--dead-letter-file",
+                paramLabel = "FILE",
+                description = "Append invalid records to this file and go on. Default: stop at the first one.")
+        private @Nullable Path deadLetterFile;
+
+        @Option(names = "--stop-at-end", description = "Exit once the assigned partitions have no more records.")
+        private boolean stopsAtEnd;
+
+        @Mixin
+        private ConnectionOptions connection = new ConnectionOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+            Properties properties = new Properties();
+            if (consumerConfigFile != null) {
+                try (Reader reader = Files.newBufferedReader(consumerConfigFile)) {
+                    properties.load(reader);
+                }
+            }
+            try (OrthantClient client = connection.connect()) {
+                KafkaIngest ingest = new KafkaIngest(
+                        new KafkaIngest.Settings(
+                                bootstrapServers, topics, groupId, properties, deadLetterFile, stopsAtEnd),
+                        client::updateAsync);
+                Runtime.getRuntime().addShutdownHook(new Thread(ingest::stopAndAwait, "ingest-shutdown"));
+                System.out.println("Applied " + ingest.ingestRecords() + " updates.");
+            }
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.orthant.cli.kafka;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import io.orthant.client.api.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps invalid records, one JSON object per line. Only this user can read it, since records name users. */
+final class DeadLetterFile implements Closeable {
+    /** Jackson encodes the bytes as Base64, which keeps a value that is not text. */
+    record Entry(String topic, int partition, long offset, String error, byte @Nullable [] valueBase64) {}
+
+    private final FileChannel channel;
+    private boolean hasUnsyncedEntry;
+
+    DeadLetterFile(Path path) throws IOException {
+        channel = FileChannel.open(
+                path,
+                Set.of(CREATE, APPEND),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        try (FileChannel directory = FileChannel.open(path.toAbsolutePath().getParent())) {
+            directory.force(true);
+        }
+    }
+
+    void appendRecord(ConsumerRecord<byte[], byte[]> record, String error) throws IOException {
+        Entry entry = new Entry(record.topic(), record.partition(), record.offset(), error, record.value());
+        Channels.newOutputStream(channel)
+                .write((Json.MAPPER.writeValueAsString(entry) + "\n").getBytes(StandardCharsets.UTF_8));
+        hasUnsyncedEntry = true;
+    }
+
+    /** Must precede any commit of an offset beyond an appended record. */
+    void syncEntries() throws IOException {
+        if (hasUnsyncedEntry) {
+            channel.force(false);
+            hasUnsyncedEntry = false;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,142 @@
+package io.orthant.cli.kafka;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.Update;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the records of one partition in order, with one request in flight.
+ *
+ * <p>A request's sequence is the offset of its last record, and a request starts where acknowledged ones end. So a range
+ * that has seen sequence {@code s} holds all its updates through offset {@code s}, whichever consumer sent them and however
+ * it batched them. A conflict therefore means that the request's updates are already applied.
+ */
+final class PartitionWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionWriter.class);
+
+    /** Reached only when catching up; at about 30 ms per request, one partition then exceeds a million updates/s. */
+    private static final int MAX_REQUEST_PAIRS = 50_000;
+
+    /** The client has already retried for its whole timeout; this only prevents a spin. */
+    private static final long RETRY_PAUSE_MILLIS = 500;
+
+    private static final long NO_OFFSET = -1;
+
+    /** @param update null for a record that went to the dead-letter file */
+    private record Entry(long offset, @Nullable Update update) {
+        int getWeight() {
+            return update == null ? 1 : Math.max(1, update.userIds().length);
+        }
+    }
+
+    private final String partitionName;
+    private final String producerId;
+    private final KafkaIngest.UpdateSender sender;
+    private final Deque<Entry> backlog = new ArrayDeque<>();
+    private long backlogWeight;
+    private List<Update> requestUpdates = List.of();
+    private long requestLastOffset;
+    private @Nullable CompletableFuture<Long> response;
+    private long acknowledgedOffset = NO_OFFSET;
+    private boolean hasReportedReplay;
+
+    PartitionWriter(String partitionName, String producerId, KafkaIngest.UpdateSender sender) {
+        this.partitionName = partitionName;
+        this.producerId = producerId;
+        this.sender = sender;
+    }
+
+    void addRecord(long offset, @Nullable Update update) {
+        Entry entry = new Entry(offset, update);
+        backlog.add(entry);
+        backlogWeight += entry.getWeight();
+    }
+
+    /** Returns about the number of pairs that wait for the next request. */
+    long getBacklogWeight() {
+        return backlogWeight;
+    }
+
+    boolean isIdle() {
+        return response == null && backlog.isEmpty();
+    }
+
+    /** Returns the offset to commit, or null if nothing is acknowledged yet. */
+    @Nullable
+    Long findCommittableOffset() {
+        return acknowledgedOffset == NO_OFFSET ? null : acknowledgedOffset + 1;
+    }
+
+    /**
+     * Handles a finished request and starts the next, without blocking. Returns the number of newly acknowledged pairs.
+     *
+     * @throws OrthantException if a retry cannot help
+     */
+    long advance() {
+        long pairCount = 0;
+        if (response != null && response.isDone()) {
+            if (!response.isCompletedExceptionally()) {
+                pairCount = response.join();
+            } else if (!isReplay(OrthantException.from(response.exceptionNow()))) {
+                response = CompletableFuture.runAsync(
+                                () -> {}, CompletableFuture.delayedExecutor(RETRY_PAUSE_MILLIS, TimeUnit.MILLISECONDS))
+                        .thenCompose(_ -> sendRequest());
+                return 0;
+            }
+            acknowledgedOffset = requestLastOffset;
+            response = null;
+        }
+        if (response == null && !backlog.isEmpty()) {
+            takeRequest();
+            response = requestUpdates.isEmpty() ? CompletableFuture.completedFuture(0L) : sendRequest();
+        }
+        return pairCount;
+    }
+
+    private CompletableFuture<Long> sendRequest() {
+        return sender.sendUpdates(requestUpdates, producerId, requestLastOffset);
+    }
+
+    private void takeRequest() {
+        requestUpdates = new ArrayList<>();
+        int weight = 0;
+        do {
+            Entry entry = backlog.removeFirst();
+            weight += entry.getWeight();
+            requestLastOffset = entry.offset();
+            if (entry.update() != null) {
+                requestUpdates.add(entry.update());
+            }
+        } while (!backlog.isEmpty() && weight + backlog.getFirst().getWeight() <= MAX_REQUEST_PAIRS);
+        backlogWeight -= weight;
+    }
+
+    /** Returns true for a conflict and false for an error that is worth a retry, and throws any other. */
+    private boolean isReplay(OrthantException failure) {
+        if (failure.getCode() == ErrorCode.CONFLICT) {
+            if (!hasReportedReplay) {
+                LOGGER.warn(
+                        "{}: this group has already applied records beyond offset {}, so they are not applied again."
+                                + " That is normal after a crash or rebalance; to apply them again, use a new --group",
+                        partitionName,
+                        requestLastOffset);
+            }
+            hasReportedReplay = true;
+            return true;
+        }
+        if (!failure.getCode().isRetryable()) {
+            throw failure;
+        }
+        LOGGER.warn("{}: retrying through offset {} after {}", partitionName, requestLastOffset, failure.getMessage());
+        return false;
+    }
+}

@@ -1,0 +1,111 @@
+package io.orthant.cli.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.api.Update;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the value of a record. It checks all that the server would, so that one record cannot fail a whole request. */
+final class UpdateRecords {
+    /** The limit of one update request, which a record never spans. */
+    static final int MAX_USER_ID_COUNT = 1_000_000;
+
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private UpdateRecords() {}
+
+    /** @throws IllegalArgumentException with the cause if {@code value} is not a valid update */
+    static Update decodeUpdate(byte @Nullable [] value) {
+        if (value == null) {
+            throw new IllegalArgumentException("the value is null");
+        }
+        try (JsonParser json = JSON.createParser(value)) {
+            check(json.nextToken() == JsonToken.START_OBJECT, "the value is not a JSON object");
+            Update.Op op = null;
+            String tag = null;
+            long[] userIds = null;
+            for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+                JsonToken token = json.nextToken();
+                switch (field) {
+                    case "op" -> {
+                        check(op == null, "op occurs twice");
+                        op = decodeOp(json.getText());
+                    }
+                    case "tag" -> {
+                        check(tag == null && token == JsonToken.VALUE_STRING, "tag must be one string");
+                        tag = TagNames.normalize(json.getText());
+                    }
+                    case "user_id", "user_ids" -> {
+                        check(userIds == null, "user_id or user_ids occurs twice");
+                        userIds =
+                                token == JsonToken.START_ARRAY ? decodeUserIds(json) : new long[] {decodeUserId(json)};
+                    }
+                    default -> json.skipChildren();
+                }
+            }
+            check(json.nextToken() == null, "data follows the JSON object");
+            if (op == null || tag == null || userIds == null) {
+                throw new IllegalArgumentException(
+                        (op == null ? "op" : tag == null ? "tag" : "user_ids") + " is missing");
+            }
+            return new Update(op, tag, userIds);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "invalid JSON: "
+                            + (e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage()),
+                    e);
+        }
+    }
+
+    private static Update.Op decodeOp(String text) {
+        return switch (text) {
+            case "add" -> Update.Op.ADD;
+            case "remove" -> Update.Op.REMOVE;
+            default ->
+                throw new IllegalArgumentException("op is " + TagNames.describe(text) + "; expected add or remove");
+        };
+    }
+
+    private static long[] decodeUserIds(JsonParser json) throws IOException {
+        long[] userIds = new long[1];
+        int count = 0;
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            check(count < MAX_USER_ID_COUNT, "user_ids has more than " + MAX_USER_ID_COUNT + " elements");
+            if (count == userIds.length) {
+                userIds = Arrays.copyOf(userIds, count * 2);
+            }
+            userIds[count++] = decodeUserId(json);
+        }
+        return count == userIds.length ? userIds : Arrays.copyOf(userIds, count);
+    }
+
+    private static long decodeUserId(JsonParser json) throws IOException {
+        long userId = -1;
+        if (json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            userId = json.getLongValue();
+        } else if (json.hasToken(JsonToken.VALUE_STRING)
+                && json.getText().chars().allMatch(character -> character >= '0' && character <= '9')) {
+            try {
+                userId = Long.parseLong(json.getText());
+            } catch (NumberFormatException e) {
+                // Empty or too large: reported below.
+            }
+        }
+        if (userId < 0) {
+            throw new IllegalArgumentException(
+                    "user ID " + TagNames.describe(json.getText()) + " is not an integer from 0 to " + Long.MAX_VALUE);
+        }
+        return userId;
+    }
+
+    private static void check(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+}
