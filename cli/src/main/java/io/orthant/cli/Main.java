@@ -3,6 +3,7 @@ package io.orthant.cli;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.cli.command.BackupCommand;
 import io.orthant.cli.command.BreakdownCommand;
+import io.orthant.cli.command.CertificatesCommand;
 import io.orthant.cli.command.ClusterCommand;
 import io.orthant.cli.command.CountCommand;
 import io.orthant.cli.command.CountsCommand;
@@ -24,6 +25,7 @@ import io.orthant.cli.command.SaveCommand;
 import io.orthant.cli.command.ServerCommand;
 import io.orthant.cli.command.SplitCommand;
 import io.orthant.cli.command.TagsCommand;
+import io.orthant.cli.command.TokenCommand;
 import io.orthant.cli.command.UsersCommand;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
@@ -76,6 +78,8 @@ public final class Main {
             RangesCommand.class,
             SplitCommand.class,
             MoveCommand.class,
+            CertificatesCommand.class,
+            TokenCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             IngestCommand.class,

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orthant.server.http.endpoint.BackupEndpoints;
 import io.orthant.server.http.endpoint.ClusterEndpoints;
 import io.orthant.server.http.endpoint.ConsoleEndpoints;
 import io.orthant.server.http.endpoint.MonitoringEndpoints;
@@ -89,6 +90,7 @@ public final class HttpServer implements AutoCloseable {
                         new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
                         new TokenEndpoints(tokens).listEndpoints(),
+                        BackupEndpoints.listEndpoints(services.backups()),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)

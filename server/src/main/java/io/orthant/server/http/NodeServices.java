@@ -1,5 +1,6 @@
 package io.orthant.server.http;
 
+import io.orthant.server.backup.BackupCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.ingest.Importer;
@@ -8,4 +9,9 @@ import io.orthant.server.placement.ClusterView;
 
 /** The components of a node that the API exposes. */
 public record NodeServices(
-        ClusterView view, ClusterAdmin admin, QueryCoordinator queries, WriteCoordinator writes, Importer importer) {}
+        ClusterView view,
+        ClusterAdmin admin,
+        QueryCoordinator queries,
+        WriteCoordinator writes,
+        Importer importer,
+        BackupCoordinator backups) {}

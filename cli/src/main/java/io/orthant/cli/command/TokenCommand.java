@@ -1,0 +1,66 @@
+package io.orthant.cli.command;
+
+import io.orthant.client.OrthantClient;
+import io.orthant.server.security.Principal;
+import io.orthant.server.security.Role;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Create, list or revoke API tokens.")
+public final class TokenCommand {
+    private record CreatedToken(String token) {}
+
+    private record TokenList(List<Principal> tokens) {}
+
+    private static final String PATH = "/v1/admin/tokens";
+
+    @Command(name = "create", description = "Print a new token. It cannot be shown again.")
+    void createToken(
+            @Parameters(paramLabel = "NAME", description = "The holder's name in the audit log.") String name,
+            @Option(
+                            names = "--role",
+                            required = true,
+                            split = ",",
+                            paramLabel = "ROLE",
+                            description = "count, export, write or admin. Each includes count; admin includes all.")
+                    List<Role> roles,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        try (OrthantClient client = connection.connect()) {
+            CreatedToken created = client.post(PATH, Map.of("name", name, "roles", roles), CreatedToken.class);
+            Terminal.openWriter().append(created.token()).append('\n').flush();
+        }
+    }
+
+    @Command(name = "list", description = "List the names and roles of the tokens.")
+    void listTokens(@Mixin TableOutput output, @Mixin ConnectionOptions connection) throws IOException {
+        try (OrthantClient client = connection.connect()) {
+            TokenList list = client.get(PATH, TokenList.class);
+            output.print(
+                    list,
+                    List.of("name", "roles", "created_at"),
+                    list.tokens().stream()
+                            .map(token -> List.of(
+                                    token.name(),
+                                    token.roles().stream()
+                                            .map(Role::getWireName)
+                                            .collect(Collectors.joining(" ")),
+                                    Objects.toString(token.createdAt(), "")))
+                            .toList());
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token. The first admin token is named bootstrap.")
+    void revokeToken(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
+        try (OrthantClient client = connection.connect()) {
+            client.post(PATH + "/revoke", Map.of("name", name), Object.class);
+        }
+    }
+}
