@@ -1,24 +1,202 @@
 package io.orthant.server.node;
 
+import java.util.ArrayDeque;
+import io.orthant.server.backup.BackupCoordinator;
+import java.util.Deque;
+import io.orthant.server.runtime.DirectoryDisk;
+import io.orthant.server.runtime.Environment;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.micrometer.core.instrument.Gauge;
+import io.orthant.server.http.HttpOptions;
+import io.orthant.server.http.HttpServer;
 import java.io.IOException;
+import io.orthant.server.ingest.Importer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.server.runtime.NettyEventLoop;
+import io.orthant.server.transport.NettyTransport;
+import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.http.NodeServices;
+import java.nio.file.Path;
+import io.orthant.server.placement.PlacementOptions;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import io.orthant.server.transport.TransportOptions;
+import java.io.UncheckedIOException;
+import io.orthant.server.runtime.WorkerPools;
+
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.orthant.server.runtime.Workers.Priority;
+import java.security.SecureRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.regex.Pattern;
 
 /** A running node: the core on real threads, sockets and files, and the HTTP server. */
 public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    /** Node IDs appear in logs, metrics and file names. */
+    private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+    /** {@code EX_SOFTWARE} of sysexits.h. */
+    private static final int FATAL_EXIT_CODE = 70;
+
+    /** Also the shortest time between two requested garbage collections. */
+    private static final long DELETED_FILE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Direct memory is limited to the size of the heap, and received frames and HTTP need some too. */
+    private static final int HEAP_BYTES_PER_QUEUED_BYTE = 4;
+
+    /** Closed in reverse order of opening. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile boolean isClosing;
+
     private Node() {}
 
     /**
-     * Starts a node and returns once it listens. An uncaught error in the node later halts the process.
+     * Starts a node and returns once it listens. From then on, an uncaught error on any thread halts the process.
      *
      * @throws IllegalArgumentException if {@code options} are invalid or unsafe
      * @throws IOException if the data directory is in use or an address cannot be bound
      */
     public static Node start(NodeOptions options) throws IOException {
-        throw new UnsupportedOperationException("node " + options.nodeId() + " cannot start: not implemented");
+        if (!NODE_ID.matcher(options.nodeId()).matches()) {
+            throw new IllegalArgumentException("node ID '" + options.nodeId() + "' must match " + NODE_ID);
+        }
+        Node node = new Node();
+        try {
+            node.open(options);
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+        Thread.setDefaultUncaughtExceptionHandler((_, error) -> node.haltProcess(error));
+        return node;
     }
 
     /** Blocks until {@link #close} has finished. */
-    public void awaitClose() throws InterruptedException {}
+    public void awaitClose() throws InterruptedException {
+        closed.await();
+    }
 
+    /** Stops the node. Nothing needs flushing: whatever it has acknowledged is durable. */
     @Override
-    public void close() {}
+    public synchronized void close() {
+        isClosing = true;
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("Cannot close the node cleanly", e);
+            }
+        }
+        closed.countDown();
+    }
+
+    private void open(NodeOptions options) throws IOException {
+        NodeSecurity security = NodeSecurity.load(options.security());
+        NodeAddresses addresses = NodeAddresses.resolve(options, security);
+        DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
+        PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        WorkerPools workers = addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
+        workers.execute(Priority.BACKGROUND, Evaluator::warmUp);
+        NettyEventLoop loop = addResource(new NettyEventLoop(this::haltProcess));
+        Environment environment = new Environment(
+                options.nodeId(),
+                loop,
+                workers,
+                disk,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                metrics,
+                Runtime.getRuntime().maxMemory(),
+                this::haltProcess);
+        NettyTransport transport = new NettyTransport(
+                loop,
+                new TransportOptions(
+                        options.nodeId(),
+                        addresses.nodeAddress(),
+                        WireFormat.CODEC,
+                        WireFormat.VERSION,
+                        environment.heapBytes() / HEAP_BYTES_PER_QUEUED_BYTE,
+                        security.getNodeServerContext(),
+                        security.getNodeClientContext()),
+                metrics);
+        PlacementOptions placement = new PlacementOptions(
+                addresses.nodeAddress(),
+                addresses.httpUrl(),
+                options.zone(),
+                options.seedAddresses(),
+                options.rangeBytes(),
+                options.isPlacementAutomatic());
+        NodeCore core = new NodeCore(environment, transport, new NodeCore.Options(placement, options.acceptsDataLoss(), false));
+        BackupCoordinator backups = new BackupCoordinator(
+                environment, transport, core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), options.backupDirectory());
+        Importer importer = new Importer(environment, core.getWrites(), core.getAdmin());
+        transport.listen(addresses.nodeBind());
+        loop.execute(() -> {
+            core.start();
+            backups.start();
+            loop.repeat(DELETED_FILE_CHECK_NANOS, () -> workers.execute(Priority.BACKGROUND, () -> releaseDeletedFiles(disk)));
+        });
+        addResource(HttpServer.start(
+                new HttpOptions(addresses.httpBind(), options.dataDirectory().resolve("audit.log")),
+                environment,
+                metrics,
+                security,
+                new NodeServices(core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), importer)));
+        registerProcessMetrics(metrics, disk, options.dataDirectory());
+        LOG.info("Node {} listens for clients at {} and for nodes at {}", options.nodeId(), addresses.httpUrl(), addresses.nodeAddress());
+    }
+
+    private void registerProcessMetrics(MeterRegistry metrics, DirectoryDisk disk, Path dataDirectory) {
+        Stream.of(
+                        addResource(new JvmGcMetrics()),
+                        new JvmMemoryMetrics(),
+                        new JvmThreadMetrics(),
+                        new ProcessorMetrics(),
+                        new UptimeMetrics(),
+                        new FileDescriptorMetrics(),
+                        new DiskSpaceMetrics(dataDirectory.toFile()))
+                .forEach(binder -> binder.bindTo(metrics));
+        Gauge.builder("orthant.disk.deleted.mapped.bytes", disk, DirectoryDisk::getDeletedMappedBytes)
+                .description("Deleted files that occupy the disk until a garbage collection unmaps them")
+                .register(metrics);
+    }
+
+    private static void releaseDeletedFiles(DirectoryDisk disk) {
+        try {
+            disk.releaseDeletedFiles();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the free space of the data directory", e);
+        }
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    /** State is unknown after an unexpected error, and a crash is a fault that the cluster is built to tolerate. */
+    private void haltProcess(Throwable error) {
+        if (isClosing) {
+            return;
+        }
+        try {
+            LOG.error("The node stops: {}", error.toString(), error);
+        } finally {
+            Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+        }
+    }
 }

@@ -1,0 +1,71 @@
+package io.orthant.server.node;
+
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.placement.Placement;
+import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.replica.ReplicaHost;
+import io.orthant.server.transport.Transport;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+
+/** The deterministic part of a node: replicas, placement and coordinators. The simulator runs it unchanged. */
+public final class NodeCore {
+    /**
+     * The settings of the components.
+     *
+     * @param usesRelays makes a small cluster pass requests through relays and aggregators, as a large one does; only
+     *     the simulator sets it, since the extra hop costs a small cluster latency
+     */
+    public record Options(PlacementOptions placement, boolean acceptsDataLoss, boolean usesRelays) {}
+
+    private final ReplicaHost replicas;
+    private final Placement placement;
+    private final QueryCoordinator queries;
+    private final WriteCoordinator writes;
+
+    public NodeCore(Environment environment, Transport transport, Options options) {
+        replicas = new ReplicaHost(environment, transport, options.acceptsDataLoss());
+        placement = new Placement(environment, transport, replicas, options.placement());
+        ClusterView view = placement.getView();
+        if (options.usesRelays()) {
+            queries = new QueryCoordinator(environment, transport, replicas, view, FanOut.TREE);
+            writes = new WriteCoordinator(environment, transport, replicas, view, 1);
+        } else {
+            queries = new QueryCoordinator(environment, transport, replicas, view);
+            writes = new WriteCoordinator(environment, transport, replicas, view);
+        }
+    }
+
+    /** Only the event loop may call it. */
+    public void start() {
+        // The replicas need the cluster ID and the addresses that placement has stored.
+        placement.start();
+        replicas.start();
+        queries.start();
+        writes.start();
+    }
+
+    public LocalReplicas getReplicas() {
+        return replicas;
+    }
+
+    public ClusterView getView() {
+        return placement.getView();
+    }
+
+    public ClusterAdmin getAdmin() {
+        return placement.getAdmin();
+    }
+
+    public QueryCoordinator getQueries() {
+        return queries;
+    }
+
+    public WriteCoordinator getWrites() {
+        return writes;
+    }
+}

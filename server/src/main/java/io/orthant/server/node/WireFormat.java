@@ -1,0 +1,27 @@
+package io.orthant.server.node;
+
+import io.orthant.server.backup.BackupMessages;
+import java.util.List;
+import io.orthant.server.placement.PlacementMessages;
+import io.orthant.server.coordinator.read.ReadMessages;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.ReplicaMessages;
+import java.util.stream.Stream;
+import io.orthant.server.coordinator.write.WriteMessages;
+
+/** The messages between nodes. */
+public final class WireFormat {
+    /** Nodes connect only to nodes of the same version. Any change to the schema of {@link #CODEC} must raise it. */
+    public static final int VERSION = 1;
+
+    public static final RecordCodec CODEC = new RecordCodec(Stream.of(
+                    ReplicaMessages.TYPES,
+                    PlacementMessages.TYPES,
+                    ReadMessages.TYPES,
+                    WriteMessages.TYPES,
+                    BackupMessages.TYPES)
+            .<Class<? extends Record>>flatMap(List::stream)
+            .toList());
+
+    private WireFormat() {}
+}
