@@ -1,32 +1,7 @@
 package io.orthant.server.node;
 
-import java.util.ArrayDeque;
-import io.orthant.server.backup.BackupCoordinator;
-import java.util.Deque;
-import io.orthant.server.runtime.DirectoryDisk;
-import io.orthant.server.runtime.Environment;
-import io.orthant.bitmap.evaluation.Evaluator;
 import io.micrometer.core.instrument.Gauge;
-import io.orthant.server.http.HttpOptions;
-import io.orthant.server.http.HttpServer;
-import java.io.IOException;
-import io.orthant.server.ingest.Importer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.orthant.server.runtime.NettyEventLoop;
-import io.orthant.server.transport.NettyTransport;
-import io.orthant.server.security.NodeSecurity;
-import io.orthant.server.http.NodeServices;
-import java.nio.file.Path;
-import io.orthant.server.placement.PlacementOptions;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import io.orthant.server.transport.TransportOptions;
-import java.io.UncheckedIOException;
-import io.orthant.server.runtime.WorkerPools;
-
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -36,10 +11,34 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.server.backup.BackupCoordinator;
+import io.orthant.server.http.HttpOptions;
+import io.orthant.server.http.HttpServer;
+import io.orthant.server.http.NodeServices;
+import io.orthant.server.ingest.Importer;
+import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.runtime.DirectoryDisk;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.NettyEventLoop;
+import io.orthant.server.runtime.WorkerPools;
 import io.orthant.server.runtime.Workers.Priority;
+import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.transport.NettyTransport;
+import io.orthant.server.transport.TransportOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running node: the core on real threads, sockets and files, and the HTTP server. */
 public final class Node implements AutoCloseable {
@@ -110,7 +109,8 @@ public final class Node implements AutoCloseable {
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
         PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        WorkerPools workers = addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
+        WorkerPools workers =
+                addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
         workers.execute(Priority.BACKGROUND, Evaluator::warmUp);
         NettyEventLoop loop = addResource(new NettyEventLoop(this::haltProcess));
         Environment environment = new Environment(
@@ -140,15 +140,24 @@ public final class Node implements AutoCloseable {
                 options.seedAddresses(),
                 options.rangeBytes(),
                 options.isPlacementAutomatic());
-        NodeCore core = new NodeCore(environment, transport, new NodeCore.Options(placement, options.acceptsDataLoss(), false));
+        NodeCore core =
+                new NodeCore(environment, transport, new NodeCore.Options(placement, options.acceptsDataLoss(), false));
         BackupCoordinator backups = new BackupCoordinator(
-                environment, transport, core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), options.backupDirectory());
+                environment,
+                transport,
+                core.getView(),
+                core.getAdmin(),
+                core.getQueries(),
+                core.getWrites(),
+                options.backupDirectory());
         Importer importer = new Importer(environment, core.getWrites(), core.getAdmin());
         transport.listen(addresses.nodeBind());
         loop.execute(() -> {
             core.start();
             backups.start();
-            loop.repeat(DELETED_FILE_CHECK_NANOS, () -> workers.execute(Priority.BACKGROUND, () -> releaseDeletedFiles(disk)));
+            loop.repeat(
+                    DELETED_FILE_CHECK_NANOS,
+                    () -> workers.execute(Priority.BACKGROUND, () -> releaseDeletedFiles(disk)));
         });
         addResource(HttpServer.start(
                 new HttpOptions(addresses.httpBind(), options.dataDirectory().resolve("audit.log")),
@@ -157,7 +166,11 @@ public final class Node implements AutoCloseable {
                 security,
                 new NodeServices(core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), importer)));
         registerProcessMetrics(metrics, disk, options.dataDirectory());
-        LOG.info("Node {} listens for clients at {} and for nodes at {}", options.nodeId(), addresses.httpUrl(), addresses.nodeAddress());
+        LOG.info(
+                "Node {} listens for clients at {} and for nodes at {}",
+                options.nodeId(),
+                addresses.httpUrl(),
+                addresses.nodeAddress());
     }
 
     private void registerProcessMetrics(MeterRegistry metrics, DirectoryDisk disk, Path dataDirectory) {

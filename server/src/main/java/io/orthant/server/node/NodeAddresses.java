@@ -1,10 +1,9 @@
 package io.orthant.server.node;
 
-import io.orthant.server.transport.Addresses;
 import io.orthant.server.security.NodeSecurity;
-import java.util.Objects;
-
+import io.orthant.server.transport.Addresses;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 
 /** The validated addresses of a node: where it listens, and what it tells others. */
 record NodeAddresses(InetSocketAddress httpBind, InetSocketAddress nodeBind, String httpUrl, String nodeAddress) {
@@ -19,8 +18,8 @@ record NodeAddresses(InetSocketAddress httpBind, InetSocketAddress nodeBind, Str
             throw new IllegalArgumentException("port 0 is not supported: other nodes and clients need a fixed port");
         }
         if (nodeBind.getAddress().isAnyLocalAddress() && options.advertisedNodeAddress() == null) {
-            throw new IllegalArgumentException("other nodes cannot connect to " + options.nodeListenAddress()
-                    + ": pass --advertise HOST:PORT");
+            throw new IllegalArgumentException(
+                    "other nodes cannot connect to " + options.nodeListenAddress() + ": pass --advertise HOST:PORT");
         }
         String nodeAddress = Objects.requireNonNullElse(options.advertisedNodeAddress(), options.nodeListenAddress());
         String nodeHost = Addresses.parseAddress(nodeAddress).getHostString();

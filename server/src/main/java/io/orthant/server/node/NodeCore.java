@@ -1,16 +1,16 @@
 package io.orthant.server.node;
 
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
-import io.orthant.server.runtime.Environment;
-import io.orthant.server.coordinator.read.fanout.FanOut;
-import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.placement.Placement;
 import io.orthant.server.placement.PlacementOptions;
-import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.ReplicaHost;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
-import io.orthant.server.coordinator.write.WriteCoordinator;
 
 /** The deterministic part of a node: replicas, placement and coordinators. The simulator runs it unchanged. */
 public final class NodeCore {

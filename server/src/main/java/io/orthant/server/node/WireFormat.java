@@ -1,13 +1,13 @@
 package io.orthant.server.node;
 
 import io.orthant.server.backup.BackupMessages;
-import java.util.List;
-import io.orthant.server.placement.PlacementMessages;
-import io.orthant.server.coordinator.read.ReadMessages;
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.replica.ReplicaMessages;
-import java.util.stream.Stream;
+import io.orthant.server.coordinator.read.ReadMessages;
 import io.orthant.server.coordinator.write.WriteMessages;
+import io.orthant.server.placement.PlacementMessages;
+import io.orthant.server.replica.ReplicaMessages;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The messages between nodes. */
 public final class WireFormat {

@@ -1,9 +1,9 @@
 package io.orthant.server.placement.policy;
 
+import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,9 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-
-import io.orthant.server.placement.policy.NodeFacts.Condition;
-import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /** A cluster in which every assignment takes effect at once, for testing the policies at any size. */
@@ -79,7 +78,10 @@ final class ModelCluster {
         nodes.put(nodeId, new NodeFacts(nodeId, getZone(nodeId), condition, true, 0));
         for (Range range : ranges) {
             if (!isRunning(range.leader)) {
-                range.leader = range.voters.stream().filter(this::isRunning).findFirst().orElse(range.leader);
+                range.leader = range.voters.stream()
+                        .filter(this::isRunning)
+                        .findFirst()
+                        .orElse(range.leader);
             }
         }
     }
@@ -172,8 +174,11 @@ final class ModelCluster {
 
     private double getImbalance(Function<Range, List<String>> owners, ToDoubleFunction<Range> weight) {
         Map<String, Double> loads = new HashMap<>();
-        ranges.forEach(range -> owners.apply(range).forEach(nodeId -> loads.merge(nodeId, weight.applyAsDouble(range), Double::sum)));
-        long activeCount = nodes.values().stream().filter(node -> node.condition() == Condition.ACTIVE).count();
+        ranges.forEach(range ->
+                owners.apply(range).forEach(nodeId -> loads.merge(nodeId, weight.applyAsDouble(range), Double::sum)));
+        long activeCount = nodes.values().stream()
+                .filter(node -> node.condition() == Condition.ACTIVE)
+                .count();
         double total = loads.values().stream().mapToDouble(Double::doubleValue).sum();
         return Collections.max(loads.values()) * activeCount / total;
     }
