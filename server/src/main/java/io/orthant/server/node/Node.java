@@ -164,7 +164,8 @@ public final class Node implements AutoCloseable {
                 environment,
                 metrics,
                 security,
-                new NodeServices(core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), importer)));
+                new NodeServices(
+                        core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), importer, backups)));
         registerProcessMetrics(metrics, disk, options.dataDirectory());
         LOG.info(
                 "Node {} listens for clients at {} and for nodes at {}",

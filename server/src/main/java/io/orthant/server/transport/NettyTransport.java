@@ -141,7 +141,11 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void setAddress(String nodeId, String address) {
-        peersByNodeId.computeIfAbsent(nodeId, _ -> new Peer(address)).address = address;
+        Peer peer = peersByNodeId.get(nodeId);
+        if (peer == null || !peer.address.equals(address)) {
+            // Connections to the old address become idle and close.
+            peersByNodeId.put(nodeId, new Peer(address));
+        }
     }
 
     @Override
@@ -209,7 +213,13 @@ public final class NettyTransport implements Transport {
      */
     void handleEstablished(Connection connection, Hello hello) {
         Peer peer = peersByNodeId.computeIfAbsent(hello.nodeId(), _ -> new Peer(hello.address()));
-        peer.address = hello.address();
+        if (!peer.address.equals(hello.address())) {
+            // A second process that was started with a member's ID must not take over that member's traffic.
+            if (hello.clusterId() == 0 || seedConnectionsByAddress.containsValue(connection)) {
+                return;
+            }
+            peer.address = hello.address();
+        }
         peer.reconnectDelayNanos = 0;
         Connection current = peer.connectionsByLane[connection.getLane().ordinal()];
         boolean keepsCurrent = current != null
