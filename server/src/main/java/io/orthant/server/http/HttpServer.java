@@ -85,7 +85,18 @@ public final class HttpServer implements AutoCloseable {
                 .description("Memory that requests in progress hold")
                 .baseUnit("bytes")
                 .register(metrics);
-        List<Endpoint> endpoints = Stream.of(
+        Dispatcher dispatcher = new Dispatcher(
+listEndpoints(services, tokens, metrics),
+                new AccessControl(tokens, security.isEnabled(), options.bindAddress()),
+                new RequestRecorder(new AuditLog(options.auditLogPath()), metrics, options.slowQueryThreshold()),
+                budget,
+                environment.workers());
+        return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
+    }
+
+    /** Returns everything that a node serves. */
+    public static List<Endpoint> listEndpoints(NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
+ return Stream.of(
                         new QueryEndpoints(services.queries(), services.view()).listEndpoints(),
                         new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
@@ -95,14 +106,7 @@ public final class HttpServer implements AutoCloseable {
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)
                 .toList();
-        Dispatcher dispatcher = new Dispatcher(
-                endpoints,
-                new AccessControl(tokens, security.isEnabled(), options.bindAddress()),
-                new RequestRecorder(new AuditLog(options.auditLogPath()), metrics, options.slowQueryThreshold()),
-                budget,
-                environment.workers());
-        return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
-    }
+}
 
     static HttpServer listen(
             InetSocketAddress address, @Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics)

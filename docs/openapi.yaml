@@ -1,0 +1,902 @@
+openapi: 3.1.0
+info:
+  title: Orthant
+  version: 0.1.0
+  description: >-
+    Exact counts of set expressions over user IDs. Every node serves every operation. `x-role` names the role that an
+    operation needs when authentication is on. Unknown and repeated fields are refused, and a null field counts as absent.
+servers:
+  - url: http://127.0.0.1:7700
+security:
+  - token: []
+  - {}
+
+paths:
+  /v1/count:
+    post:
+      operationId: count
+      tags: [Queries]
+      summary: Count the users that match an expression
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expression]
+              properties:
+                expression: { $ref: "#/components/schemas/Expression" }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/counts:
+    post:
+      operationId: countAll
+      tags: [Queries]
+      summary: Count several expressions on the same version of each range
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expressions]
+              properties:
+                expressions: { type: array, maxItems: 1024, items: { $ref: "#/components/schemas/Expression" } }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Counts" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/overlap:
+    post:
+      operationId: getOverlap
+      tags: [Queries]
+      summary: Count the pairwise intersections of expressions
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expressions]
+              properties:
+                expressions: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/Expression" } }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Overlap" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/breakdown:
+    post:
+      operationId: getBreakdown
+      tags: [Queries]
+      summary: Count an audience's users in each tag, largest first, ties by name
+      description: Covers the tags with `prefix`, or those in `tags`, or all tags if neither is given.
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expression]
+              properties:
+                expression: { $ref: "#/components/schemas/Expression" }
+                prefix: { type: string }
+                tags: { type: array, maxItems: 100000, items: { $ref: "#/components/schemas/Tag" } }
+                top: { type: integer, minimum: 1 }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Breakdown" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/tags:
+    get:
+      operationId: listTags
+      tags: [Queries]
+      summary: List tags and their sizes, by name
+      x-role: count
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: from_tag, in: query, description: The previous `next_tag`., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 } }
+        - { name: from_id, in: query, schema: { $ref: "#/components/schemas/Id" } }
+        - { name: to_id, in: query, schema: { $ref: "#/components/schemas/Id" } }
+        - { name: allow_unknown_tags, in: query, schema: { type: boolean } }
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Tags" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/users:
+    post:
+      operationId: listUsers
+      tags: [Exports]
+      summary: List one page of user IDs, ascending
+      description: Pass `next_id` as `from_id` until it is null. Each page is its own query.
+      x-role: export
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expression]
+              properties:
+                expression: { $ref: "#/components/schemas/Expression" }
+                limit: { type: integer, minimum: 1, maximum: 1000000, default: 1000 }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Users" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/export:
+    post:
+      operationId: exportUsers
+      tags: [Exports]
+      summary: Stream all user IDs of an audience
+      description: A stream that fails midway ends with a transport error. `timeout_ms` limits the wait for each range.
+      x-role: export
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expression]
+              properties:
+                expression: { $ref: "#/components/schemas/Expression" }
+                format: { enum: [text, roaring64], default: text }
+      responses:
+        "200":
+          description: One ID per line, ascending, or the 64-bit portable Roaring format.
+          headers:
+            Orthant-Unverified-Tags:
+              description: The `unverified_tags`, percent-encoded and separated by commas.
+              schema: { type: string }
+          content:
+            text/plain: {}
+            application/octet-stream: {}
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/export/plan:
+    post:
+      operationId: planExport
+      tags: [Exports]
+      summary: List the ranges of an audience and the nodes that store them
+      description: Fetch each part from one of its `urls` with `/v1/export`, the part's bounds and `allow_unknown_tags`.
+      x-role: export
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/QueryFields" }]
+              required: [expression]
+              properties:
+                expression: { $ref: "#/components/schemas/Expression" }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ExportPlan" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/updates:
+    post:
+      operationId: applyUpdates
+      tags: [Writes]
+      summary: Add users to tags and remove them
+      description: Up to 1,000,000 pairs and 64 MiB. Validated whole, applied in order, atomic within each range.
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/WriteFields" }]
+              required: [updates]
+              properties:
+                updates: { type: array, items: { $ref: "#/components/schemas/Update" } }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/UpdateCount" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/import:
+    post:
+      operationId: importData
+      tags: [Writes]
+      summary: Stream bulk data in, gzipped or not
+      x-role: write
+      parameters:
+        - { name: format, in: query, required: true, schema: { enum: [csv, ids, roaring32, roaring64, bundle] } }
+        - { name: tag, in: query, schema: { $ref: "#/components/schemas/Tag" } }
+        - { name: mode, in: query, schema: { enum: [add, replace], default: add } }
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/UpdateCount" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/tags/save:
+    post:
+      operationId: saveTag
+      tags: [Writes]
+      summary: Replace a tag's members with an audience
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/WriteFields" }]
+              required: [tag, expression]
+              properties:
+                tag: { $ref: "#/components/schemas/Tag" }
+                expression: { $ref: "#/components/schemas/Expression" }
+                allow_unknown_tags: { type: boolean, default: false }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/tags/drop:
+    post:
+      operationId: dropTag
+      tags: [Writes]
+      summary: Drop a tag
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/WriteFields" }]
+              required: [tag]
+              properties:
+                tag: { $ref: "#/components/schemas/Tag" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/users/delete:
+    post:
+      operationId: deleteUsers
+      tags: [Writes]
+      summary: Delete users from every tag and from ALL
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/WriteFields" }]
+              required: [user_ids]
+              properties:
+                user_ids: { type: array, maxItems: 1000000, items: { $ref: "#/components/schemas/Id" } }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/ranges:
+    get:
+      operationId: listRanges
+      tags: [Cluster]
+      summary: List the ranges with their replicas and load
+      x-role: count
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Ranges" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      tags: [Cluster]
+      summary: List the nodes
+      x-role: count
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Nodes" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/init:
+    post:
+      operationId: initializeCluster
+      tags: [Cluster]
+      summary: Found a cluster, and wait until its nodes have joined
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [node_count]
+              properties:
+                node_count: { type: integer, minimum: 1 }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/split:
+    post:
+      operationId: splitRange
+      tags: [Cluster]
+      summary: Make a multiple of 65,536 a range bound
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [at_id]
+              properties:
+                at_id: { $ref: "#/components/schemas/Id" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/move:
+    post:
+      operationId: moveReplica
+      tags: [Cluster]
+      summary: Move one of a range's replicas
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [range_id, from_node, to_node]
+              properties:
+                range_id: { type: string }
+                from_node: { type: string }
+                to_node: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/drain:
+    post:
+      operationId: drainNode
+      tags: [Cluster]
+      summary: Move all replicas off a node
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [node_id]
+              properties:
+                node_id: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/resume:
+    post:
+      operationId: resumeNode
+      tags: [Cluster]
+      summary: Let a drained node hold replicas again
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [node_id]
+              properties:
+                node_id: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/remove:
+    post:
+      operationId: removeNode
+      tags: [Cluster]
+      summary: Drain a node, which may be dead, and delete it from the cluster
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [node_id]
+              properties:
+                node_id: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/safe-to-stop:
+    get:
+      operationId: checkSafeToStop
+      tags: [Cluster]
+      summary: Check whether every range keeps a majority without a node
+      x-role: admin
+      parameters:
+        - { name: node_id, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/StopSafety" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/backup:
+    post:
+      operationId: createBackup
+      tags: [Backups]
+      summary: Write a backup into the nodes' backup directory
+      description: Runs to its end; `timeout_ms` has no effect.
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [name]
+              properties:
+                name: { type: string }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BackupSummary" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/backup/verify:
+    post:
+      operationId: verifyBackup
+      tags: [Backups]
+      summary: Check a backup's files
+      description: Runs to its end; `timeout_ms` has no effect.
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [name]
+              properties:
+                name: { type: string }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BackupSummary" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/restore:
+    post:
+      operationId: restoreBackup
+      tags: [Backups]
+      summary: Restore a backup into an empty cluster
+      description: Runs to its end; `timeout_ms` has no effect.
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [name]
+              properties:
+                name: { type: string }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BackupSummary" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/identity:
+    get:
+      operationId: getIdentity
+      tags: [Tokens]
+      summary: Show the name and roles of the request's token
+      x-role: count
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Principal" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/tokens:
+    get:
+      operationId: listTokens
+      tags: [Tokens]
+      summary: List the names and roles of the tokens
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Tokens" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: createToken
+      tags: [Tokens]
+      summary: Create a token, which is shown only once
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [name, roles]
+              properties:
+                name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$" }
+                roles: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Role" } }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/CreatedToken" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/tokens/revoke:
+    post:
+      operationId: revokeToken
+      tags: [Tokens]
+      summary: Revoke a token
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [name]
+              properties:
+                name: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [Monitoring]
+      summary: Succeed while the process runs
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [Monitoring]
+      summary: Succeed once the node has joined and can coordinate requests
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [Monitoring]
+      summary: Show this node's metrics
+      x-role: count
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain: {}
+        default: { $ref: "#/components/responses/Problem" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    TimeoutMs: { name: timeout_ms, in: query, schema: { $ref: "#/components/schemas/Timeout" } }
+    IdsAsStrings: { name: ids_as_strings, in: query, schema: { type: boolean, default: false } }
+
+  responses:
+    Done:
+      description: Success.
+      content:
+        application/json:
+          schema: { type: object, maxProperties: 0 }
+    Problem:
+      description: An error, as in RFC 9457. Status 429 comes with `Retry-After`, and means that nothing was applied.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+
+  schemas:
+    Id:
+      description: An integer in [0, 2^63). Responses use strings if the request sets `ids_as_strings`.
+      oneOf:
+        - { type: integer, format: int64, minimum: 0 }
+        - { type: string, pattern: "^[0-9]+$" }
+    OptionalId:
+      oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
+    Tag:
+      description: 1 to 256 UTF-8 bytes after NFC normalization, with no control character and no space at either end.
+      type: string
+    Expression:
+      type: string
+      examples: ['("bought shoes" AND visited:2027-03) AND NOT churned']
+    Timeout:
+      description: In milliseconds. The default is 5,000, and 60,000 for imports and admin operations.
+      type: integer
+      minimum: 1
+      maximum: 86400000
+    Role: { enum: [count, export, write, admin] }
+    Size: { type: integer, format: int64, minimum: 0 }
+    Names: { type: array, items: { type: string } }
+    UnverifiedTags:
+      description: Tags that are empty in the queried interval, and that only unavailable ranges outside it might know.
+      type: array
+      items: { type: string }
+    CommonFields:
+      type: object
+      properties:
+        timeout_ms: { $ref: "#/components/schemas/Timeout" }
+        ids_as_strings: { type: boolean, default: false }
+    QueryFields:
+      allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+      type: object
+      properties:
+        from_id: { $ref: "#/components/schemas/Id", description: Inclusive. }
+        to_id: { $ref: "#/components/schemas/OptionalId", description: Exclusive; null means no bound. }
+        allow_unknown_tags: { type: boolean, default: false }
+    WriteFields:
+      description: A retry repeats `producer_id` and `sequence`; each part of the request then takes effect at most once.
+      allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+      type: object
+      properties:
+        producer_id: { type: string, minLength: 1, maxLength: 256 }
+        sequence: { $ref: "#/components/schemas/Size" }
+    Update:
+      type: object
+      required: [op, tag, user_ids]
+      properties:
+        op: { enum: [add, remove] }
+        tag: { $ref: "#/components/schemas/Tag" }
+        user_ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+    UpdateCount:
+      type: object
+      required: [update_count]
+      properties:
+        update_count: { $ref: "#/components/schemas/Size", description: The pairs submitted. }
+    Count:
+      type: object
+      required: [count]
+      properties:
+        count: { $ref: "#/components/schemas/Size" }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+    Counts:
+      type: object
+      required: [counts]
+      properties:
+        counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+    Overlap:
+      type: object
+      required: [counts]
+      properties:
+        counts: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Size" } } }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+    TagCount:
+      type: object
+      required: [tag, count]
+      properties:
+        tag: { $ref: "#/components/schemas/Tag" }
+        count: { $ref: "#/components/schemas/Size" }
+    Breakdown:
+      type: object
+      required: [count, tags]
+      properties:
+        count: { $ref: "#/components/schemas/Size" }
+        tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+    Tags:
+      type: object
+      required: [tags, next_tag]
+      properties:
+        tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
+        next_tag: { type: [string, "null"] }
+    Users:
+      type: object
+      required: [user_ids, next_id]
+      properties:
+        user_ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        next_id: { $ref: "#/components/schemas/OptionalId" }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+    ExportPart:
+      type: object
+      required: [from_id, to_id, count, urls]
+      properties:
+        from_id: { $ref: "#/components/schemas/Id" }
+        to_id: { $ref: "#/components/schemas/OptionalId" }
+        count: { $ref: "#/components/schemas/Size" }
+        urls: { $ref: "#/components/schemas/Names" }
+    ExportPlan:
+      type: object
+      required: [count, parts]
+      properties:
+        count: { $ref: "#/components/schemas/Size" }
+        parts: { type: array, items: { $ref: "#/components/schemas/ExportPart" } }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+    Range:
+      type: object
+      required: [range_id, from_id, to_id, replicas, leader, in_sync_replicas, learners, stored_bytes, updates_per_second, evaluation_cores]
+      properties:
+        range_id: { type: string }
+        from_id: { $ref: "#/components/schemas/Id" }
+        to_id: { $ref: "#/components/schemas/OptionalId" }
+        replicas: { $ref: "#/components/schemas/Names", description: The voters. }
+        leader: { type: [string, "null"] }
+        in_sync_replicas: { $ref: "#/components/schemas/Names" }
+        learners: { $ref: "#/components/schemas/Names", description: The targets of a move. }
+        stored_bytes: { $ref: "#/components/schemas/Size" }
+        updates_per_second: { type: number }
+        evaluation_cores: { type: number }
+    Ranges:
+      type: object
+      required: [ranges]
+      properties:
+        ranges: { type: array, items: { $ref: "#/components/schemas/Range" } }
+    Node:
+      type: object
+      required: [node_id, http_url, state]
+      properties:
+        node_id: { type: string }
+        http_url: { type: string }
+        state: { enum: [up, draining, drained, down, dead] }
+        zone: { type: string }
+    Nodes:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+    StopSafety:
+      type: object
+      required: [safe, reasons]
+      properties:
+        safe: { type: boolean }
+        reasons: { $ref: "#/components/schemas/Names" }
+    BackupSummary:
+      type: object
+      required: [name, created_at, file_count, byte_count, user_count, pair_count]
+      properties:
+        name: { type: string }
+        created_at: { type: string, format: date-time }
+        file_count: { $ref: "#/components/schemas/Size" }
+        byte_count: { $ref: "#/components/schemas/Size" }
+        user_count: { $ref: "#/components/schemas/Size" }
+        pair_count: { $ref: "#/components/schemas/Size" }
+    Principal:
+      type: object
+      required: [name, roles]
+      properties:
+        name: { type: string }
+        roles: { type: array, items: { $ref: "#/components/schemas/Role" } }
+        created_at: { type: string, format: date-time }
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: { type: array, items: { $ref: "#/components/schemas/Principal" } }
+    CreatedToken:
+      type: object
+      required: [token]
+      properties:
+        token: { type: string }
+    FailedRange:
+      type: object
+      required: [from_id, to_id]
+      properties:
+        from_id: { $ref: "#/components/schemas/Id" }
+        to_id: { $ref: "#/components/schemas/OptionalId" }
+        outcome: { enum: [rejected, unknown], description: Only for a write. }
+    ErrorCode:
+      enum:
+        - invalid_request
+        - invalid_expression
+        - unknown_tag
+        - unauthenticated
+        - forbidden
+        - not_found
+        - conflict
+        - limit_exceeded
+        - overloaded
+        - internal
+        - range_unavailable
+        - timeout
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: { type: string }
+        status: { type: integer }
+        code: { $ref: "#/components/schemas/ErrorCode" }
+        detail: { type: string }
+        position: { type: integer, minimum: 1, description: In code points of the expression. }
+        failed_ranges: { type: array, items: { $ref: "#/components/schemas/FailedRange" } }
