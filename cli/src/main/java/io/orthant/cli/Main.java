@@ -2,6 +2,7 @@ package io.orthant.cli;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.cli.command.BackupCommand;
+import io.orthant.cli.command.BenchCommand;
 import io.orthant.cli.command.BreakdownCommand;
 import io.orthant.cli.command.CertificatesCommand;
 import io.orthant.cli.command.ClusterCommand;
@@ -83,6 +84,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             IngestCommand.class,
+            BenchCommand.class,
             GenerateCompletion.class);
 
     private Main() {}

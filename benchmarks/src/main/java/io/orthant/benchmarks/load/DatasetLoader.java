@@ -1,0 +1,95 @@
+package io.orthant.benchmarks.load;
+
+import io.orthant.benchmarks.workload.DataGenerator;
+import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.client.BundleWriter;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ImportFormat;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Generates a data set and imports it as bundles, each holding all tags of one ID interval, in ID order. */
+public final class DatasetLoader {
+    /** About 35 MB: 2^18 users of the reference data. Smaller bundles spend a larger share on tag names. */
+    private static final double MAX_BUNDLE_PAIRS = 16e6;
+
+    private static final long MAX_USER_COUNT = 1L << 32;
+
+    private final OrthantClient client;
+    private final ClientGroup group;
+    private final DataGenerator data;
+    private final Dataset dataset;
+
+    public DatasetLoader(OrthantClient client, ClientGroup group, Dataset dataset) {
+        if (dataset.userCount() > MAX_USER_COUNT) {
+            throw new IllegalArgumentException("userCount " + dataset.userCount() + " is above " + MAX_USER_COUNT);
+        }
+        this.client = client;
+        this.group = group;
+        this.dataset = dataset;
+        data = new DataGenerator(dataset);
+    }
+
+    public static boolean isLoaded(OrthantClient client) {
+        return new RunLedger(client).findDataset() != null;
+    }
+
+    /** Loads the data that later runs query, and returns the number of pairs. Repeating it is safe before the first run. */
+    public long loadDataset(int threadCount) throws IOException {
+        RunLedger ledger = new RunLedger(client);
+        Dataset existing = ledger.findDataset();
+        if (existing != null && (!existing.equals(dataset) || ledger.getReservedCount() > 0)) {
+            throw new IllegalArgumentException("expected an empty cluster, but it already holds " + existing);
+        }
+        long pairCount = importCopy("", threadCount);
+        if (group.isFirst()) {
+            ledger.recordDataset(dataset);
+        }
+        group.awaitAllClients();
+        return pairCount;
+    }
+
+    /** Imports the data with {@code tagPrefix} before each tag name, and returns the number of pairs. */
+    public long importCopy(String tagPrefix, int threadCount) throws IOException {
+        double pairsPerChunk = Dataset.CHUNK_SIZE
+                * IntStream.rangeClosed(1, dataset.tagCount())
+                        .mapToDouble(dataset::getDensity)
+                        .sum();
+        int bundleChunks = Integer.highestOneBit((int) Math.max(1, MAX_BUNDLE_PAIRS / pairsPerChunk));
+        LongAdder pairCount = new LongAdder();
+        ParallelTasks.forEachIndex(
+                "loader", threadCount, Math.ceilDiv(dataset.getChunkCount(), bundleChunks), index -> {
+                    if (group.ownsItem(index)) {
+                        byte[] bundle = createBundle(tagPrefix, index * bundleChunks, (index + 1) * bundleChunks);
+                        pairCount.add(Retries.callWithRetries(
+                                () -> client.importData(ImportFormat.BUNDLE, null, false, bundle)));
+                    }
+                });
+        return group.gatherValues(pairCount.sum(), Long.class).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    private byte[] createBundle(String tagPrefix, int fromChunk, int toChunk) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream((int) (3 * MAX_BUNDLE_PAIRS));
+        char[] scratch = new char[Dataset.CHUNK_SIZE];
+        try {
+            BundleWriter writer = new BundleWriter(output);
+            for (int rank = 1; rank <= dataset.tagCount(); rank++) {
+                RoaringBitmap members = data.generateBitmap(rank, fromChunk, toChunk, scratch);
+                // The first bundle also creates the tags that may have no member at all.
+                if (fromChunk == 0 || !members.isEmpty()) {
+                    writer.write(tagPrefix + Dataset.getTagName(rank), members);
+                }
+            }
+            writer.finish();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,56 @@
+package io.orthant.benchmarks.load;
+
+import io.orthant.benchmarks.result.LoadSettings;
+import io.orthant.benchmarks.result.Measurement;
+import io.orthant.benchmarks.result.RequestKind;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Finds the highest rate of counts or of updates at which both keep a p99 of 250 ms, and then applies twice that. */
+public final class SaturationSearch {
+    private static final double MAX_P99_MILLIS = 250;
+    private static final double GROWTH_FACTOR = 1.5;
+    /** The search ends when the failing rate is within this factor of the passing one. */
+    private static final double RESOLUTION = 1.12;
+
+    private static final int MAX_STEP_COUNT = 12;
+
+    private SaturationSearch() {}
+
+    /**
+     * Starts at the rate in {@code settings}, and returns the highest rate that passed, or 0.
+     *
+     * @param kind {@link RequestKind#COUNT} or {@link RequestKind#UPDATE}; the other rate stays constant
+     */
+    public static double findSaturationRate(
+            BenchmarkRun run, LoadSettings settings, RequestKind kind, Consumer<Measurement> listener)
+            throws IOException {
+        if (kind != RequestKind.COUNT && kind != RequestKind.UPDATE) {
+            throw new IllegalArgumentException("kind must be count or update, but is " + kind);
+        }
+        double rate = kind == RequestKind.COUNT ? settings.countsPerSecond() : settings.updatesPerSecond();
+        double passingRate = 0;
+        double failingRate = Double.POSITIVE_INFINITY;
+        for (int step = 0; step < MAX_STEP_COUNT && failingRate > passingRate * RESOLUTION; step++) {
+            Measurement measurement = run.measureLoad(withRate(settings, kind, rate));
+            listener.accept(measurement);
+            if (measurement.summarize(RequestKind.COUNT).p99() <= MAX_P99_MILLIS
+                    && measurement.summarize(RequestKind.UPDATE).p99() <= MAX_P99_MILLIS) {
+                passingRate = rate;
+            } else {
+                failingRate = rate;
+            }
+            rate = Double.isInfinite(failingRate) ? rate * GROWTH_FACTOR : (passingRate + failingRate) / 2;
+        }
+        if (passingRate > 0) {
+            listener.accept(run.measureLoad(withRate(settings, kind, 2 * passingRate)));
+        }
+        return passingRate;
+    }
+
+    private static LoadSettings withRate(LoadSettings settings, RequestKind kind, double rate) {
+        return kind == RequestKind.COUNT
+                ? settings.withRates(rate, settings.updatesPerSecond())
+                : settings.withRates(settings.countsPerSecond(), rate);
+    }
+}

@@ -1,0 +1,8 @@
+package io.orthant.benchmarks.result;
+
+public enum RequestKind {
+    COUNT,
+    BURST_COUNT,
+    UPDATE,
+    EXPORT
+}

@@ -1,0 +1,11 @@
+package io.orthant.cli.command;
+
+import picocli.CommandLine.Command;
+
+/** {@code orthant bench}. */
+@Command(
+        name = "bench",
+        description = "Measure a cluster with the reference workload, and check every answer.",
+        subcommands = {BenchLocalCommand.class, BenchLoadCommand.class, BenchRunCommand.class, BenchReportCommand.class
+        })
+public final class BenchCommand {}

@@ -1,0 +1,60 @@
+package io.orthant.cli.command;
+
+import io.orthant.benchmarks.load.ClientGroup;
+import io.orthant.benchmarks.load.DatasetLoader;
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.client.OrthantClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "local", description = "Start a cluster on this machine, load it, run the benchmark and stop it.")
+final class BenchLocalCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Option(
+            names = "--data-dir",
+            required = true,
+            description = "For the cluster, which stays there for further runs. The local profile needs 30 GB.")
+    Path directory;
+
+    @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+    int nodeCount = 9;
+
+    @Option(names = "--heap", paramLabel = "SIZE", description = "Of each node, such as 2g.")
+    @Nullable
+    String heap;
+
+    @Option(names = "--secure", description = "Uses TLS and tokens.")
+    boolean isSecure;
+
+    @Mixin
+    BenchDatasetOptions dataset;
+
+    @Mixin
+    BenchRunOptions run;
+
+    @Override
+    public Integer call() throws IOException {
+        LocalClusterOptions options = LocalClusterOptions.ofFreePorts(nodeCount);
+        options = heap == null ? options : options.withHeap(heap);
+        PrintWriter output = spec.commandLine().getOut();
+        try (LocalCluster cluster = LocalCluster.start(directory, isSecure ? options.withSecurity() : options);
+                OrthantClient client = cluster.createClientBuilder().build();
+                ClientGroup group = ClientGroup.createSingle()) {
+            if (!DatasetLoader.isLoaded(client)) {
+                dataset.importDataset(client, group, null, output);
+            }
+            return run.runBenchmark(client, group, dataset.profile.getCountsPerSecond(), output);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.orthant.cli.command;
+
+import io.orthant.benchmarks.load.ClientGroup;
+import io.orthant.benchmarks.workload.Profile;
+import io.orthant.client.OrthantClient;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(name = "run", description = "Apply open-loop load to a loaded cluster, and check every answer.")
+final class BenchRunCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Mixin
+    BenchRunOptions run;
+
+    @Mixin
+    BenchGroupOptions groupOptions;
+
+    @Override
+    public Integer call() throws IOException {
+        try (OrthantClient client = connection.connect();
+                ClientGroup group = groupOptions.joinGroup()) {
+            return run.runBenchmark(
+                    client,
+                    group,
+                    Profile.LOCAL.getCountsPerSecond(),
+                    spec.commandLine().getOut());
+        }
+    }
+}

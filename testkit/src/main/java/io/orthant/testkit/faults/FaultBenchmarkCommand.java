@@ -1,0 +1,130 @@
+package io.orthant.testkit.faults;
+
+import io.orthant.benchmarks.load.BenchmarkRun;
+import io.orthant.benchmarks.load.ClientGroup;
+import io.orthant.benchmarks.load.DatasetLoader;
+import io.orthant.benchmarks.result.BenchmarkResult;
+import io.orthant.benchmarks.result.LoadSettings;
+import io.orthant.benchmarks.result.Measurement;
+import io.orthant.benchmarks.result.TextReport;
+import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.Profile;
+import io.orthant.testkit.cluster.TestCluster;
+import io.orthant.testkit.cluster.Waits;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bench",
+        description = "Measure the reference workload on a local cluster during faults and range changes.")
+final class FaultBenchmarkCommand implements Callable<Integer> {
+    /** From the start of a measurement to its event. */
+    private static final Duration EVENT_DELAY = Duration.ofSeconds(3);
+
+    private static final int IMPORT_THREAD_COUNT = 8;
+    private static final int EXPORT_COUNT = 300;
+    private static final int STALLED_EXPORT_COUNT = 30;
+
+    @Spec
+    CommandSpec spec;
+
+    @Option(names = "--work-dir", required = true, description = "A new directory for the cluster and result.json.")
+    Path workDirectory;
+
+    @Option(
+            names = "--scenarios",
+            split = ",",
+            description = "Some of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    List<Scenario> scenarios = List.of(
+            Scenario.STEADY,
+            Scenario.PAUSE,
+            Scenario.NETWORK_CUT,
+            Scenario.SLOW_DISK,
+            Scenario.SLOW_NETWORK,
+            Scenario.KILL);
+
+    @Option(names = "--profile", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    Profile profile = Profile.LOCAL;
+
+    @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+    int nodeCount = 9;
+
+    @Option(names = "--heap", paramLabel = "SIZE", description = "Of each node (default: ${DEFAULT-VALUE}).")
+    String heap = "2g";
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+    double warmUpSeconds = 20;
+
+    @Option(names = "--seed", description = "Selects the data and the queries (default: a new one).")
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter output = spec.commandLine().getOut();
+        output.println("running with --seed " + seed);
+        TestCluster.Builder builder =
+                TestCluster.builder(workDirectory).nodeCount(nodeCount).withOptions(options -> options.withHeap(heap));
+        if (scenarios.stream().anyMatch(Scenario::needsProxies)) {
+            builder.withProxies();
+        }
+        if (scenarios.contains(Scenario.SLOW_DISK)) {
+            builder.withSlowDisks();
+        }
+        try (TestCluster cluster = builder.start();
+                ClientGroup group = ClientGroup.createSingle()) {
+            Dataset dataset = profile.createDataset(seed);
+            new DatasetLoader(cluster.getClient(), group, dataset).loadDataset(IMPORT_THREAD_COUNT);
+            BenchmarkRun run = new BenchmarkRun(cluster.getClient(), group, seed);
+            ScenarioPlayer player = new ScenarioPlayer(cluster, dataset);
+            TextReport report = new TextReport(output);
+            for (int index = 0; index < scenarios.size(); index++) {
+                output.printf("%nscenario %s", scenarios.get(index));
+                Measurement measurement =
+                        measureScenario(run, player, scenarios.get(index), index == 0 ? warmUpSeconds : 1);
+                report.printMeasurement(measurement);
+                report.printEvents(measurement, player.getEvents());
+            }
+            BenchmarkResult result = run.checkAnswers().withEvents(player.getEvents());
+            result.writeFile(workDirectory.resolve("result.json"));
+            report.printCheck(result.check());
+            return result.check().wrongCount() == 0 ? 0 : 1;
+        }
+    }
+
+    private Measurement measureScenario(BenchmarkRun run, ScenarioPlayer player, Scenario scenario, double warmUp)
+            throws IOException {
+        boolean hasExports = scenario == Scenario.EXPORTS;
+        CompletableFuture<Void> playing = CompletableFuture.runAsync(
+                () -> {
+                    Waits.sleep(EVENT_DELAY.plusMillis((long) (warmUp * 1e3)));
+                    try {
+                        player.playScenario(scenario);
+                    } catch (IOException exception) {
+                        throw new UncheckedIOException(exception);
+                    }
+                },
+                Thread.ofPlatform().daemon()::start);
+        Measurement measurement = run.measureLoad(new LoadSettings(
+                warmUp,
+                scenario.getDurationSeconds(),
+                profile.getCountsPerSecond(),
+                LoadSettings.REFERENCE_UPDATES_PER_SECOND,
+                LoadSettings.REFERENCE_CONNECTION_COUNT,
+                0,
+                hasExports ? EXPORT_COUNT : 0,
+                hasExports ? STALLED_EXPORT_COUNT : 0));
+        playing.join();
+        return measurement;
+    }
+}

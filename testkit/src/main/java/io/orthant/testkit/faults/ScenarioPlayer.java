@@ -1,0 +1,158 @@
+package io.orthant.testkit.faults;
+
+import io.orthant.benchmarks.load.ClientGroup;
+import io.orthant.benchmarks.load.DatasetLoader;
+import io.orthant.benchmarks.result.BenchmarkResult;
+import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.RangeInfo;
+import io.orthant.testkit.cluster.ProxyNetwork;
+import io.orthant.testkit.cluster.TestCluster;
+import io.orthant.testkit.cluster.Waits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Plays scenarios on a cluster under load, and records their times. Faults hit the leader of the hottest range. */
+final class ScenarioPlayer {
+    private static final Duration PAUSE_TIME = Duration.ofSeconds(2);
+    private static final Duration FAULT_TIME = Duration.ofSeconds(5);
+    /** Both are far above the latency targets, and far below the election timeout, which would remove the fault. */
+    private static final Duration FSYNC_DELAY = Duration.ofMillis(200);
+
+    private static final Duration NETWORK_DELAY = Duration.ofMillis(100);
+    private static final int SPLIT_COUNT = 8;
+    private static final int MOVE_COUNT = 8;
+    private static final int IMPORT_THREAD_COUNT = 2;
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    private final TestCluster cluster;
+    private final OrthantClient client;
+    private final Dataset dataset;
+    private final List<BenchmarkResult.Event> events = new ArrayList<>();
+
+    ScenarioPlayer(TestCluster cluster, Dataset dataset) {
+        this.cluster = cluster;
+        this.dataset = dataset;
+        client = cluster.getClient();
+    }
+
+    List<BenchmarkResult.Event> getEvents() {
+        return events;
+    }
+
+    void playScenario(Scenario scenario) throws IOException {
+        String name = scenario.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        String victim = findHottestLeader();
+        ProxyNetwork network = cluster.getNetwork();
+        switch (scenario) {
+            case STEADY, EXPORTS -> {}
+            case PAUSE ->
+                holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(victim), () -> cluster.resumeNode(victim));
+            case KILL -> {
+                holdFault(name, FAULT_TIME, () -> cluster.killNode(victim), () -> {});
+                recordEvent("restart", () -> {
+                    cluster.startNode(victim);
+                    cluster.awaitReplication();
+                });
+            }
+            case NETWORK_CUT ->
+                holdFault(name, FAULT_TIME, () -> network.isolateNode(victim, cluster.getNodeIds()), network::healAll);
+            case SLOW_NETWORK ->
+                holdFault(name, FAULT_TIME, () -> network.delayNode(victim, NETWORK_DELAY), network::healAll);
+            case SLOW_DISK ->
+                holdFault(
+                        name,
+                        FAULT_TIME,
+                        () -> cluster.setFsyncDelay(victim, FSYNC_DELAY),
+                        () -> cluster.setFsyncDelay(victim, Duration.ZERO));
+            case SPLITS -> recordEvent(name, this::splitRanges);
+            case MOVES -> recordEvent(name, this::moveRanges);
+            case IMPORT -> recordEvent(name, this::importCopy);
+            case GROW -> recordEvent(name, this::addNodes);
+            case SHRINK -> recordEvent(name, this::removeNodes);
+        }
+    }
+
+    private String findHottestLeader() {
+        return client.getRanges().stream()
+                .filter(range -> range.fromId() < dataset.userCount())
+                .map(RangeInfo::leader)
+                .filter(Objects::nonNull)
+                .toList()
+                .getLast();
+    }
+
+    private void splitRanges() {
+        for (int index = 0; index < SPLIT_COUNT; index++) {
+            long chunk = dataset.getChunkCount() * (long) index / SPLIT_COUNT + 5;
+            client.getAdmin().split(chunk << Dataset.CHUNK_BITS);
+            Waits.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    private void moveRanges() {
+        for (int index = 0; index < MOVE_COUNT; index++) {
+            List<RangeInfo> ranges = client.getRanges();
+            RangeInfo range = ranges.get(ranges.size() * index / MOVE_COUNT);
+            List<String> targets = cluster.getNodeIds().stream()
+                    .filter(nodeId -> !range.replicas().contains(nodeId))
+                    .toList();
+            client.getAdmin()
+                    .move(
+                            range.rangeId(),
+                            Objects.requireNonNullElse(
+                                    range.leader(), range.replicas().getFirst()),
+                            targets.get(index % targets.size()));
+        }
+    }
+
+    /** Imports new tags for an eighth of the users. */
+    private void importCopy() throws IOException {
+        Dataset part =
+                new Dataset(dataset.seed() + 1, dataset.userCount() / 8, dataset.tagCount(), dataset.densityFactor());
+        new DatasetLoader(client, ClientGroup.createSingle(), part).importCopy("copy:", IMPORT_THREAD_COUNT);
+    }
+
+    /** The event lasts while the controller moves replicas to the new nodes. */
+    private void addNodes() throws IOException {
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Scenario.GROW.getDurationSeconds() - 5);
+        for (int remaining = cluster.getNodeIds().size(); remaining > 0; remaining--) {
+            cluster.getLauncher().addNode();
+        }
+        Waits.sleep(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
+    }
+
+    private void removeNodes() throws IOException {
+        List<String> nodeIds = cluster.getNodeIds();
+        List<String> leaving = nodeIds.subList(nodeIds.size() / 2, nodeIds.size());
+        // Draining all first keeps replicas from moving to a node that leaves next.
+        leaving.parallelStream()
+                .forEach(nodeId ->
+                        client.getAdmin().withTimeout(Duration.ofMinutes(10)).drain(nodeId));
+        for (String nodeId : leaving) {
+            cluster.getLauncher().removeNode(nodeId);
+        }
+    }
+
+    private void holdFault(String name, Duration duration, Action inject, Action heal) throws IOException {
+        recordEvent(name, () -> {
+            inject.run();
+            Waits.sleep(duration);
+        });
+        heal.run();
+    }
+
+    private void recordEvent(String name, Action action) throws IOException {
+        double fromSeconds = System.currentTimeMillis() / 1e3;
+        action.run();
+        events.add(new BenchmarkResult.Event(name, fromSeconds, System.currentTimeMillis() / 1e3));
+    }
+}
