@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaBalancer {
     /** After a move, the target must still hold this much less than the source did, in multiples of the mean. */
-    private static final double MIN_GAP = 0.2;
+    private static final double MIN_GAP = 0.1;
 
     /** Bounds the work of a round on the controller's event loop. */
     private static final int MAX_SOURCES = 48;
