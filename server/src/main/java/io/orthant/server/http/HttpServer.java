@@ -86,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
                 .baseUnit("bytes")
                 .register(metrics);
         Dispatcher dispatcher = new Dispatcher(
-listEndpoints(services, tokens, metrics),
+                listEndpoints(services, tokens, metrics),
                 new AccessControl(tokens, security.isEnabled(), options.bindAddress()),
                 new RequestRecorder(new AuditLog(options.auditLogPath()), metrics, options.slowQueryThreshold()),
                 budget,
@@ -95,8 +95,9 @@ listEndpoints(services, tokens, metrics),
     }
 
     /** Returns everything that a node serves. */
-    public static List<Endpoint> listEndpoints(NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
- return Stream.of(
+    public static List<Endpoint> listEndpoints(
+            NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
+        return Stream.of(
                         new QueryEndpoints(services.queries(), services.view()).listEndpoints(),
                         new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
@@ -106,7 +107,7 @@ listEndpoints(services, tokens, metrics),
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)
                 .toList();
-}
+    }
 
     static HttpServer listen(
             InetSocketAddress address, @Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics)

@@ -1,30 +1,30 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.orthant.bitmap.IdInterval;
-import java.util.function.IntConsumer;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static io.orthant.server.placement.PlacementCluster.CHUNK;
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.server.simulated.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class ControllerTest {
     private static PlacementCluster foundWithRanges(long seed, int nodeCount, int zoneCount, int rangeCount) {
         PlacementCluster cluster = PlacementCluster.found(seed, nodeCount, zoneCount);
-        long[] userIds = LongStream.range(0, rangeCount).map(index -> index * CHUNK).toArray();
+        long[] userIds =
+                LongStream.range(0, rangeCount).map(index -> index * CHUNK).toArray();
         assertThat(cluster.await(cluster.addUsers("a", userIds))).hasSize(rangeCount);
         cluster.splitIntoRanges(rangeCount);
         return cluster;
@@ -47,9 +47,12 @@ class ControllerTest {
 
         List<RangeInfo> ranges = cluster.listRanges();
         assertThat(countLeaders(ranges).values()).hasSize(6).containsOnly(4L);
-        assertThat(countByNode(ranges.stream().flatMap(range -> range.getVoterNodeIds().stream())).values())
+        assertThat(countByNode(ranges.stream().flatMap(range -> range.getVoterNodeIds().stream()))
+                        .values())
                 .allSatisfy(count -> assertThat(count).isBetween(11L, 13L));
-        assertThat(ranges).allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone)).doesNotHaveDuplicates());
+        assertThat(ranges)
+                .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
+                        .doesNotHaveDuplicates());
         cluster.runFor(30);
         assertThat(cluster.listRanges()).isEqualTo(ranges);
         assertThat(cluster.countUsers()).isEqualTo(24);
@@ -60,7 +63,10 @@ class ControllerTest {
         PlacementCluster cluster = foundWithRanges(2, 5, 0, 6);
         RangeInfo range = cluster.listRanges().get(2);
         String source = Objects.requireNonNull(range.leaderNodeId());
-        String target = cluster.getRunningNodeIds().stream().filter(id -> !range.getVoterNodeIds().contains(id)).findFirst().orElseThrow();
+        String target = cluster.getRunningNodeIds().stream()
+                .filter(id -> !range.getVoterNodeIds().contains(id))
+                .findFirst()
+                .orElseThrow();
 
         cluster.await(cluster.getAdmin("n1").move(2, source, target, TIMEOUT));
         List<String> voters = cluster.listRanges().get(2).getVoterNodeIds();
@@ -78,10 +84,14 @@ class ControllerTest {
         ClusterAdmin admin = cluster.getAdmin();
 
         assertThatThrownBy(() -> cluster.await(admin.split(5, TIMEOUT))).hasMessageContaining("multiple of 65536");
-        assertThatThrownBy(() -> cluster.await(admin.move(9, "n0", "n1", TIMEOUT))).hasMessageContaining("range_id 9");
-        assertThatThrownBy(() -> cluster.await(admin.move(0, "n0", "n1", TIMEOUT))).hasMessageContaining("already has a replica");
-        assertThatThrownBy(() -> cluster.await(admin.move(0, "n0", "x", TIMEOUT))).hasMessageContaining("to_node x");
-        assertThatThrownBy(() -> cluster.await(admin.drainNode("n1", TIMEOUT))).hasMessageContaining("add a node first");
+        assertThatThrownBy(() -> cluster.await(admin.move(9, "n0", "n1", TIMEOUT)))
+                .hasMessageContaining("range_id 9");
+        assertThatThrownBy(() -> cluster.await(admin.move(0, "n0", "n1", TIMEOUT)))
+                .hasMessageContaining("already has a replica");
+        assertThatThrownBy(() -> cluster.await(admin.move(0, "n0", "x", TIMEOUT)))
+                .hasMessageContaining("to_node x");
+        assertThatThrownBy(() -> cluster.await(admin.drainNode("n1", TIMEOUT)))
+                .hasMessageContaining("add a node first");
         cluster.await(admin.split(0, TIMEOUT));
         assertThat(cluster.listRanges()).hasSize(1);
     }
@@ -95,8 +105,11 @@ class ControllerTest {
             cluster.await(cluster.getAdmin().removeNode("n0", TIMEOUT));
             cluster.killNode("n0");
 
-            assertThat(cluster.await(cluster.getAdmin().listNodes())).extracting(NodeInfo::nodeId).containsExactly("n1", "n2", "n3", "n4");
-            assertThat(cluster.listRanges()).noneMatch(range -> range.getVoterNodeIds().contains("n0"));
+            assertThat(cluster.await(cluster.getAdmin().listNodes()))
+                    .extracting(NodeInfo::nodeId)
+                    .containsExactly("n1", "n2", "n3", "n4");
+            assertThat(cluster.listRanges())
+                    .noneMatch(range -> range.getVoterNodeIds().contains("n0"));
             assertThat(cluster.countUsers()).isEqualTo(8);
         }
     }
@@ -107,7 +120,9 @@ class ControllerTest {
         cluster.await(cluster.getAdmin().drainNode("n1", TIMEOUT));
         cluster.runFor(20);
         assertThat(cluster.getNode("n1").replicas().getReplicas()).isEmpty();
-        assertThat(cluster.getView("n2").findNode("n1")).extracting(NodeInfo::state).isEqualTo(NodeState.DRAINED);
+        assertThat(cluster.getView("n2").findNode("n1"))
+                .extracting(NodeInfo::state)
+                .isEqualTo(NodeState.DRAINED);
 
         cluster.await(cluster.getAdmin().resumeNode("n1", TIMEOUT));
         cluster.waitUntil(() -> cluster.getNode("n1").replicas().getReplicas().size() >= 4);
@@ -116,7 +131,7 @@ class ControllerTest {
         cluster.runFor(10);
         assertThat(cluster.getView("n2").findNode("n1")).isNull();
         cluster.killNode("n1");
-        cluster.getNode("n1").machine().getDisk().erase();
+        cluster.getNode("n1").machine().getDisk().deleteAllFiles();
         cluster.restartNode("n1");
         cluster.waitUntil(() -> cluster.getView("n2").findNode("n1") != null);
     }
@@ -125,14 +140,19 @@ class ControllerTest {
     void deadControllerIsReplacedButOnlyAfterTheRestartAllowance() {
         PlacementCluster cluster = foundWithRanges(5, 5, 0, 10);
         cluster.runFor(20);
-        assertThat(cluster.await(cluster.getAdmin().checkSafeToStop("n1")).isSafe()).isTrue();
+        assertThat(cluster.await(cluster.getAdmin().checkSafeToStop("n1")).isSafe())
+                .isTrue();
 
         cluster.killNode("n0");
         cluster.runFor(20);
-        assertThat(cluster.listRanges()).anyMatch(range -> range.getVoterNodeIds().contains("n0"));
-        assertThat(cluster.getView("n4").findNode("n0")).extracting(NodeInfo::state).isEqualTo(NodeState.DOWN);
+        assertThat(cluster.listRanges())
+                .anyMatch(range -> range.getVoterNodeIds().contains("n0"));
+        assertThat(cluster.getView("n4").findNode("n0"))
+                .extracting(NodeInfo::state)
+                .isEqualTo(NodeState.DOWN);
         String otherVoter = cluster.getSystemVoters().get(1);
-        assertThat(cluster.await(cluster.getAdmin().checkSafeToStop(otherVoter)).blockingRangeIds()).contains(-1L);
+        assertThat(cluster.await(cluster.getAdmin().checkSafeToStop(otherVoter)).blockingRangeIds())
+                .contains(-1L);
 
         cluster.runFor(20);
         assertThat(cluster.isFullyReplicated()).isTrue();
@@ -149,7 +169,8 @@ class ControllerTest {
         SplittableRandom random = new SplittableRandom(6);
         IntConsumer writeFor = seconds -> {
             for (int i = 0; i < 20 * seconds; i++) {
-                cluster.await(cluster.addUsers("a", random.longs(2000, 60 * CHUNK, 68 * CHUNK).toArray()));
+                cluster.await(cluster.addUsers(
+                        "a", random.longs(2000, 60 * CHUNK, 68 * CHUNK).toArray()));
                 cluster.simulation.runFor(Duration.ofMillis(45));
             }
         };
@@ -175,10 +196,13 @@ class ControllerTest {
 
         preparations.forEach(cluster::await);
 
-        assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
+        assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(15));
         List<RangeInfo> ranges = cluster.listRanges();
         assertThat(ranges).hasSize(49);
         assertThat(countLeaders(ranges.subList(0, 48)).values()).hasSize(12).containsOnly(4L);
-        assertThat(ranges).allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone)).doesNotHaveDuplicates());
+        assertThat(ranges)
+                .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
+                        .doesNotHaveDuplicates());
     }
 }

@@ -1,15 +1,15 @@
 package io.orthant.server.placement;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.orthant.bitmap.IdInterval;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.IdInterval;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class MembershipTest {
     @Test
@@ -33,7 +33,8 @@ class MembershipTest {
 
         assertThatThrownBy(() -> cluster.await(cluster.getAdmin("n1").initialize(3, Duration.ofSeconds(10))))
                 .hasMessageContaining("2 of 3 nodes have joined");
-        assertThat(cluster.getRunningNodeIds()).noneMatch(nodeId -> cluster.getView(nodeId).isReady());
+        assertThat(cluster.getRunningNodeIds())
+                .noneMatch(nodeId -> cluster.getView(nodeId).isReady());
 
         cluster.addNodes(1);
         cluster.waitUntil(() -> cluster.getView("n2").isReady());
@@ -74,7 +75,7 @@ class MembershipTest {
         cluster.await(cluster.getAdmin().putMetadata("key", "value", TIMEOUT));
 
         cluster.killNode("n0");
-        cluster.getNode("n0").machine().getDisk().erase();
+        cluster.getNode("n0").machine().getDisk().deleteAllFiles();
         cluster.restartNode("n0");
 
         cluster.waitUntil(() -> cluster.getView("n0").isReady() && cluster.isFullyReplicated());
@@ -86,10 +87,14 @@ class MembershipTest {
     void nodesRestartAndLearnRoutesWithoutAController() {
         PlacementCluster cluster = PlacementCluster.found(5, 7, 0);
         List<String> systemVoters = cluster.getSystemVoters();
-        List<String> others = cluster.getRunningNodeIds().stream().filter(id -> !systemVoters.contains(id)).toList();
+        List<String> others = cluster.getRunningNodeIds().stream()
+                .filter(id -> !systemVoters.contains(id))
+                .toList();
         List<String> voters = cluster.listRanges().getFirst().getVoterNodeIds();
-        List<String> sources = voters.stream().filter(id -> !others.subList(0, 3).contains(id)).toList();
-        List<String> targets = others.subList(0, 3).stream().filter(id -> !voters.contains(id)).toList();
+        List<String> sources =
+                voters.stream().filter(id -> !others.subList(0, 3).contains(id)).toList();
+        List<String> targets =
+                others.subList(0, 3).stream().filter(id -> !voters.contains(id)).toList();
         cluster.killNode(others.get(3));
         for (int i = 0; i < sources.size(); i++) {
             cluster.await(cluster.getAdmin().move(0, sources.get(i), targets.get(i), TIMEOUT));
@@ -97,12 +102,16 @@ class MembershipTest {
         systemVoters.forEach(cluster::killNode);
 
         cluster.killNode(others.getFirst());
-        cluster.getNode(others.getFirst()).machine().getDisk().erase();
+        cluster.getNode(others.getFirst()).machine().getDisk().deleteAllFiles();
         cluster.restartNode(others.getFirst());
         cluster.restartNode(others.get(3));
 
-        cluster.waitUntil(() -> others.stream().allMatch(nodeId -> cluster.getView(nodeId).isReady()
-                && others.contains(cluster.getView(nodeId).getRoutes(IdInterval.ALL).getFirst().getPreferredNodeId())));
+        cluster.waitUntil(() -> others.stream()
+                .allMatch(nodeId -> cluster.getView(nodeId).isReady()
+                        && others.contains(cluster.getView(nodeId)
+                                .getRoutes(IdInterval.ALL)
+                                .getFirst()
+                                .getPreferredNodeId())));
         cluster.waitUntil(cluster::isFullyReplicated);
         assertThat(cluster.await(cluster.addUsers("a", new long[] {7}))).containsExactly(7L);
         assertThatThrownBy(() -> cluster.await(cluster.getAdmin().split(1 << 16, Duration.ofSeconds(5))))
@@ -119,7 +128,8 @@ class MembershipTest {
         nodeIds.forEach(nodeId -> cluster.getNode(nodeId).machine().cutPower());
         nodeIds.forEach(cluster::restartNode);
 
-        cluster.waitUntil(() -> nodeIds.stream().allMatch(nodeId -> cluster.getView(nodeId).isReady()));
+        cluster.waitUntil(() ->
+                nodeIds.stream().allMatch(nodeId -> cluster.getView(nodeId).isReady()));
         assertThat(cluster.countUsers()).isEqualTo(2);
         assertThat(cluster.listRanges()).hasSize(4);
     }

@@ -1,45 +1,45 @@
 package io.orthant.server.placement;
 
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.orthant.server.runtime.Environment;
-import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.expression.ExpressionParser;
-import io.orthant.bitmap.IdInterval;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.orthant.server.replica.LocalReplica;
-import java.util.Map;
-import io.orthant.raft.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.orthant.server.replica.Operation;
-import io.orthant.server.replica.Outcome;
-import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.server.replica.RangeDescriptor;
-import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.replica.ReplicaHost;
-import io.orthant.server.replica.ReplicaMessages;
-import java.util.stream.Stream;
-import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.replica.Write;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.raft.Member;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Outcome;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReplicaHost;
+import io.orthant.server.replica.ReplicaMessages;
+import io.orthant.server.replica.Write;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Real placement and replica code on simulated machines, named n0, n1 and so on. Node n0 is the only seed. */
 final class PlacementCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(100);
     static final long CHUNK = 1 << IdInterval.CHUNK_BITS;
 
-    private static final RecordCodec CODEC = new RecordCodec(
-            Stream.concat(PlacementMessages.TYPES.stream(), ReplicaMessages.TYPES.stream()).toList());
+    private static final RecordCodec CODEC =
+            new RecordCodec(Stream.concat(PlacementMessages.TYPES.stream(), ReplicaMessages.TYPES.stream())
+                    .toList());
 
     record TestNode(SimulatedMachine machine, SimulatedProcess process, ReplicaHost replicas, Placement placement) {}
 
@@ -58,7 +58,8 @@ final class PlacementCluster {
         PlacementCluster cluster = new PlacementCluster(seed, zoneCount);
         cluster.addNodes(nodeCount);
         cluster.await(cluster.getAdmin("n0").initialize(nodeCount, TIMEOUT));
-        cluster.waitUntil(() -> cluster.nodes.keySet().stream().allMatch(nodeId -> cluster.getView(nodeId).isReady()));
+        cluster.waitUntil(() -> cluster.nodes.keySet().stream()
+                .allMatch(nodeId -> cluster.getView(nodeId).isReady()));
         return cluster;
     }
 
@@ -77,7 +78,10 @@ final class PlacementCluster {
         Environment environment = process.getEnvironment();
         ReplicaHost replicas = new ReplicaHost(environment, process.getTransport(), false);
         PlacementOptions options = new PlacementOptions(
-                machine.getAddress(), "http://" + machine.getNodeId(), getZone(machine.getNodeId()), List.of("n0:7701"));
+                machine.getAddress(),
+                "http://" + machine.getNodeId(),
+                getZone(machine.getNodeId()),
+                List.of("n0:7701"));
         Placement placement = new Placement(environment, process.getTransport(), replicas, options);
         environment.loop().execute(() -> {
             placement.start();
@@ -99,7 +103,9 @@ final class PlacementCluster {
     }
 
     List<String> getRunningNodeIds() {
-        return nodes.keySet().stream().filter(nodeId -> getNode(nodeId).process.isAlive()).toList();
+        return nodes.keySet().stream()
+                .filter(nodeId -> getNode(nodeId).process.isAlive())
+                .toList();
     }
 
     ClusterAdmin getAdmin(String nodeId) {
@@ -126,7 +132,9 @@ final class PlacementCluster {
     void waitUntil(BooleanSupplier condition) {
         long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
-            assertThat(simulation.getNanoTime()).as("time at which the condition still fails").isLessThan(deadlineNanos);
+            assertThat(simulation.getNanoTime())
+                    .as("time at which the condition still fails")
+                    .isLessThan(deadlineNanos);
             simulation.runFor(Duration.ofMillis(100));
         }
     }
@@ -137,7 +145,8 @@ final class PlacementCluster {
 
     boolean isFullyReplicated() {
         return listRanges().stream()
-                .allMatch(range -> range.inSyncNodeIds().size() == 3 && range.descriptor().configuration().members().size() == 3);
+                .allMatch(range -> range.inSyncNodeIds().size() == 3
+                        && range.descriptor().configuration().members().size() == 3);
     }
 
     void splitIntoRanges(int rangeCount) {
@@ -147,14 +156,21 @@ final class PlacementCluster {
     }
 
     List<String> getSystemVoters() {
-        return Objects.requireNonNull(findLeader(RangeDescriptor.SYSTEM_RANGE_ID)).getDescriptor().configuration().getVoters().stream()
+        return Objects.requireNonNull(findLeader(RangeDescriptor.SYSTEM_RANGE_ID))
+                .getDescriptor()
+                .configuration()
+                .getVoters()
+                .stream()
                 .map(Member::nodeId)
                 .toList();
     }
 
     @Nullable
     LocalReplica findLeader(long rangeId) {
-        return streamLeaders().filter(replica -> replica.getDescriptor().getRangeId() == rangeId).findFirst().orElse(null);
+        return streamLeaders()
+                .filter(replica -> replica.getDescriptor().getRangeId() == rangeId)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Proposes the additions to the leaders of their ranges, once, and returns the acknowledged IDs when all have ended. */
@@ -165,12 +181,17 @@ final class PlacementCluster {
             long[] part = Arrays.stream(userIds).filter(interval::contains).toArray();
             if (part.length > 0) {
                 List<Long> partIds = Arrays.stream(part).boxed().toList();
-                UpdateBatch batch = new UpdateBatch.Builder().append(UpdateBatch.Kind.ADD, tag, part, part.length).build();
+                UpdateBatch batch = new UpdateBatch.Builder()
+                        .append(UpdateBatch.Kind.ADD, tag, part, part.length)
+                        .build();
                 CompletableFuture<List<Long>> acknowledged = new CompletableFuture<>();
                 leader.proposeWrite(
                         new Write(interval, "test", ++writeSequence, new Operation.Update(batch.getBytes())),
                         (outcome, count) -> acknowledged.complete(outcome == Outcome.DONE ? partIds : List.of()));
-                result = result.thenCombine(acknowledged, (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+                result = result.thenCombine(
+                        acknowledged,
+                        (first, second) ->
+                                Stream.concat(first.stream(), second.stream()).toList());
             }
         }
         return result;
@@ -179,11 +200,16 @@ final class PlacementCluster {
     /** Returns the number of known users, once every range has one leader. */
     long countUsers() {
         waitUntil(() -> listRanges().stream().allMatch(range -> range.leaderNodeId() != null)
-                && streamLeaders().count() == getView(getRunningNodeIds().getLast()).getRoutes(IdInterval.ALL).size() + 1);
+                && streamLeaders().count()
+                        == getView(getRunningNodeIds().getLast())
+                                        .getRoutes(IdInterval.ALL)
+                                        .size()
+                                + 1);
         Plan allUsers = Plan.compile(ExpressionParser.parse("ALL"));
         return streamLeaders()
                 .filter(leader -> !leader.getDescriptor().interval().isEmpty())
-                .mapToLong(leader -> Evaluator.getForCurrentThread().count(allUsers, leader.getView().data(), IdInterval.ALL))
+                .mapToLong(leader -> Evaluator.getForCurrentThread()
+                        .count(allUsers, leader.getView().data(), IdInterval.ALL))
                 .sum();
     }
 

@@ -1,16 +1,16 @@
 package io.orthant.server.placement;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import io.orthant.raft.Configuration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.orthant.bitmap.IdInterval;
-import java.util.List;
+import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
 import io.orthant.server.replica.RangeDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RouteTableTest {
     private static final long CHUNK = 1 << IdInterval.CHUNK_BITS;
@@ -20,7 +20,8 @@ class RouteTableTest {
     }
 
     private static RangeDescriptor createDescriptor(IdInterval interval, long generation) {
-        List<Member> members = List.of(new Member(1, "a", true), new Member(2, "b", true), new Member(3, "g" + generation, true));
+        List<Member> members =
+                List.of(new Member(1, "a", true), new Member(2, "b", true), new Member(3, "g" + generation, true));
         return new RangeDescriptor(interval, new Configuration(generation, members, 4));
     }
 
@@ -38,7 +39,9 @@ class RouteTableTest {
                 List<IdInterval> parts = bounds.contains(atId)
                         ? List.of(new IdInterval(bounds.firstId(), atId - 1), new IdInterval(atId, bounds.lastId()))
                         : List.of(bounds);
-                List<RangeDescriptor> children = parts.stream().map(part -> createDescriptor(part, parent.getGeneration() + 1)).toList();
+                List<RangeDescriptor> children = parts.stream()
+                        .map(part -> createDescriptor(part, parent.getGeneration() + 1))
+                        .toList();
                 current.addAll(index, children);
                 history.addAll(children);
             }
@@ -53,7 +56,9 @@ class RouteTableTest {
                 }
                 assertThat(nextId - 1).isEqualTo(Long.MAX_VALUE);
             }
-            assertThat(table.getRoutes(IdInterval.ALL)).extracting(Route::descriptor).isEqualTo(current);
+            assertThat(table.getRoutes(IdInterval.ALL))
+                    .extracting(Route::descriptor)
+                    .isEqualTo(current);
         }
     }
 
@@ -69,7 +74,9 @@ class RouteTableTest {
         assertThat(table.getVersion()).isEqualTo(version);
 
         table.learnRoute(createDescriptor(IdInterval.ALL, 5), "b", RouteTable.UNKNOWN_TERM);
-        assertThat(table.getRoutes(IdInterval.ALL)).extracting(Route::leaderNodeId).containsExactly("b");
+        assertThat(table.getRoutes(IdInterval.ALL))
+                .extracting(Route::leaderNodeId)
+                .containsExactly("b");
     }
 
     @Test
@@ -80,6 +87,8 @@ class RouteTableTest {
         table.learnRoute(middle, "a", 1);
 
         assertThat(table.getRoutes(IdInterval.ALL)).hasSize(3);
-        assertThat(table.getRecordsAfter(0)).extracting(record -> record.route().descriptor()).containsExactly(middle);
+        assertThat(table.getRecordsAfter(0))
+                .extracting(record -> record.route().descriptor())
+                .containsExactly(middle);
     }
 }

@@ -1,13 +1,12 @@
 package io.orthant.server.placement.policy;
 
-import java.util.Set;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class BalancingTest {
     private static final long RANGE_BYTES = 50_000_000;
@@ -18,14 +17,17 @@ class BalancingTest {
 
         assertThat(cluster.getLeaderImbalance()).isLessThan(1.15);
         assertThat(cluster.getMeanPeerCount()).isBetween(4.0, 9.0);
-        assertThat(cluster.ranges).allSatisfy(range -> assertThat(range.voters.stream().map(cluster::getZone)).doesNotHaveDuplicates());
+        assertThat(cluster.ranges)
+                .allSatisfy(range ->
+                        assertThat(range.voters.stream().map(cluster::getZone)).doesNotHaveDuplicates());
         cluster.runUntilStable(ModelCluster::planAll);
         assertThat(cluster.copiedReplicaCount).isLessThan(50);
     }
 
     @Test
     void addedNodesTakeTheirShare() {
-        ModelCluster cluster = new ModelCluster().addNodes(6, 0).loadRanges(72, 500_000, 2).addNodes(6, 0);
+        ModelCluster cluster =
+                new ModelCluster().addNodes(6, 0).loadRanges(72, 500_000, 2).addNodes(6, 0);
 
         cluster.runUntilStable(ModelCluster::planAll);
 
@@ -58,7 +60,9 @@ class BalancingTest {
 
         cluster.runUntilStable(LeaderBalancer::planTransfers);
 
-        assertThat(cluster.ranges.subList(0, 3)).extracting(range -> range.leader).doesNotHaveDuplicates();
+        assertThat(cluster.ranges.subList(0, 3))
+                .extracting(range -> range.leader)
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -85,7 +89,9 @@ class BalancingTest {
 
         cluster.setCondition("n5", Condition.ACTIVE);
         cluster.runRound(ModelCluster::planAll);
-        assertThat(cluster.ranges).filteredOn(range -> range.leader.equals("n5")).hasSize(1);
+        assertThat(cluster.ranges)
+                .filteredOn(range -> range.leader.equals("n5"))
+                .hasSize(1);
         cluster.runUntilStable(ModelCluster::planAll);
 
         assertThat(cluster.getLeaderImbalance()).isLessThan(1.15);

@@ -1,13 +1,12 @@
 package io.orthant.server.placement.policy;
 
-import java.util.List;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 class RepairPolicyTest {
     @Test
@@ -44,16 +43,21 @@ class RepairPolicyTest {
     @Test
     void survivesTheLossOfAZoneAndUsesItAgainWhenItReturns() {
         ModelCluster cluster = new ModelCluster().addNodes(30, 3).loadRanges(120, 0, 1);
-        List<String> lostNodeIds = cluster.nodes.keySet().stream().filter(id -> cluster.getZone(id).equals("z2")).toList();
+        List<String> lostNodeIds = cluster.nodes.keySet().stream()
+                .filter(id -> cluster.getZone(id).equals("z2"))
+                .toList();
 
         lostNodeIds.forEach(nodeId -> cluster.setCondition(nodeId, Condition.DEAD));
         cluster.runUntilStable(ModelCluster::planAll);
-        assertThat(cluster.ranges).allSatisfy(range -> assertThat(range.voters).hasSize(3).doesNotContainAnyElementsOf(lostNodeIds));
+        assertThat(cluster.ranges)
+                .allSatisfy(range -> assertThat(range.voters).hasSize(3).doesNotContainAnyElementsOf(lostNodeIds));
 
         lostNodeIds.forEach(nodeId -> cluster.setCondition(nodeId, Condition.ACTIVE));
         cluster.runUntilStable(ModelCluster::planAll);
         assertThat(cluster.ranges)
-                .allSatisfy(range -> assertThat(range.voters.stream().map(cluster::getZone)).hasSize(3).doesNotHaveDuplicates());
+                .allSatisfy(range -> assertThat(range.voters.stream().map(cluster::getZone))
+                        .hasSize(3)
+                        .doesNotHaveDuplicates());
     }
 
     @Test
