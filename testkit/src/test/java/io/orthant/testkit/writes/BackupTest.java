@@ -1,0 +1,142 @@
+package io.orthant.testkit.writes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.Update;
+import io.orthant.server.backup.BackupSummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    private static final List<String> EXPRESSIONS =
+            List.of("ALL", "NOT dense", "dense XOR sparse", "ANY(tag-*) AND dense", "empty", "\"naïve tag\"");
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void restoresIntoAClusterOfAnotherSize() throws IOException {
+        List<Long> expectedCounts;
+        List<TagCount> expectedTags;
+        long acknowledgedBefore;
+        long sentAfter;
+        try (LocalCluster source = startCluster("source", 3);
+                OrthantClient client = source.createClientBuilder().build()) {
+            loadData(client);
+            expectedCounts = countAll(client);
+            expectedTags = client.listTags("tag-", null, 10_000).tags();
+            // The backup must not depend on this node, nor on a pause in the writes.
+            source.killNode("n3");
+            AtomicLong sentCount = new AtomicLong();
+            client.update(List.of(Update.add("live", sentCount.getAndIncrement())));
+            acknowledgedBefore = sentCount.get();
+            CompletableFuture<BackupSummary> backup = client.postAsync(
+                    "/v1/admin/backup", Map.of("name", "first"), BackupSummary.class, Duration.ofMinutes(1));
+            while (!backup.isDone()) {
+                client.update(List.of(Update.add("live", sentCount.getAndIncrement())));
+            }
+            sentAfter = sentCount.get();
+
+            assertThat(backup.join().userCount()).isEqualTo(expectedCounts.getFirst());
+            assertThat(backup.join().fileCount()).isGreaterThanOrEqualTo(3);
+            assertThatThrownBy(() -> post(client, "backup", "first")).hasMessageContaining("already exists");
+            assertThatThrownBy(() -> post(client, "backup", "../outside")).hasMessageContaining("invalid_request");
+            assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("needs an empty cluster");
+        }
+
+        try (LocalCluster target = startCluster("target", 2);
+                OrthantClient client = target.createClientBuilder().build()) {
+            assertThatThrownBy(() -> post(client, "restore", "absent")).hasMessageContaining("does not exist");
+            checkDamageIsRefused(client);
+            assertThat(client.count("ALL")).isZero();
+
+            post(client, "restore", "first");
+
+            assertThat(countAll(client)).isEqualTo(expectedCounts);
+            assertThat(client.listTags("tag-", null, 10_000).tags()).isEqualTo(expectedTags);
+            assertThat(client.count("live")).isBetween(acknowledgedBefore, sentAfter);
+            assertThatThrownBy(() -> client.count("dropped")).hasMessageContaining("unknown_tag");
+            assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("needs an empty cluster");
+        }
+    }
+
+    private void checkDamageIsRefused(OrthantClient client) throws IOException {
+        Path backup = directory.resolve("backups/first");
+        Path rangeFile;
+        try (Stream<Path> files = Files.list(backup)) {
+            rangeFile = files.filter(file -> file.getFileName().toString().startsWith("range-0-"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        byte[] original = Files.readAllBytes(rangeFile);
+        byte[] damaged = original.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(rangeFile, damaged);
+        assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("is damaged");
+        Files.delete(rangeFile);
+        assertThatThrownBy(() -> post(client, "backup/verify", "first")).hasMessageContaining("is missing");
+        Files.write(rangeFile, original);
+
+        Path manifest = backup.resolve("manifest.json");
+        String text = Files.readString(manifest);
+        Files.writeString(manifest, text.replace("\"format_version\" : 1", "\"format_version\" : 2"));
+        assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("format_version 2");
+        Files.writeString(manifest, text.replace("\"to_id\" : null", "\"to_id\" : " + (1L << 50)));
+        assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("has no file for the IDs");
+        Files.writeString(manifest, text);
+    }
+
+    private static void loadData(OrthantClient client) {
+        client.getAdmin().split(1 << 20);
+        client.getAdmin().split(1L << 32);
+        SplittableRandom random = new SplittableRandom(1);
+        client.update(List.of(Update.add("dense", LongStream.range(0, 900_000).toArray())));
+        List<Update> updates = new ArrayList<>(List.of(
+                Update.add("sparse", random.longs(1000, 0, Long.MAX_VALUE).toArray()),
+                Update.add("naïve tag", 5, Long.MAX_VALUE),
+                Update.add("empty", 3_000_001),
+                Update.remove("empty", 3_000_001),
+                Update.add("dropped", 3_000_002)));
+        for (int index = 0; index < 5000; index++) {
+            updates.add(
+                    Update.add("tag-" + index, random.longs(20, 0, 2_000_000).toArray()));
+        }
+        client.update(updates);
+        client.dropTag("dropped");
+        client.deleteUsers(899_999);
+    }
+
+    private LocalCluster startCluster(String name, int nodeCount) throws IOException {
+        return LocalCluster.start(
+                directory.resolve(name),
+                LocalClusterOptions.ofFreePorts(nodeCount)
+                        .withHeap("256m")
+                        .withServerArguments(_ -> List.of(
+                                "--backup-dir", directory.resolve("backups").toString())));
+    }
+
+    private static List<Long> countAll(OrthantClient client) {
+        return EXPRESSIONS.stream().map(client::count).toList();
+    }
+
+    private static void post(OrthantClient client, String operation, String name) {
+        client.post("/v1/admin/" + operation, Map.of("name", name), BackupSummary.class);
+    }
+}

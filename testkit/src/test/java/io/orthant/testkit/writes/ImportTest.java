@@ -1,0 +1,159 @@
+package io.orthant.testkit.writes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.cli.cluster.LocalNode;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.Update;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.BitmapContainer;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** Imports into three real nodes with small heaps. */
+class ImportTest {
+    private static final long RANGE_BOUND = 1 << 24;
+
+    private static LocalCluster cluster;
+    private static OrthantClient client;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster =
+                LocalCluster.start(directory, LocalClusterOptions.ofFreePorts(3).withHeap("256m"));
+        client = cluster.createClientBuilder().build();
+        client.getAdmin().split(RANGE_BOUND);
+        client.getAdmin().split(2 * RANGE_BOUND);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void addsRoaring64WithIdsAcrossTheWholeSpace() throws IOException {
+        long[] userIds = {0, RANGE_BOUND - 1, RANGE_BOUND, 1L << 32, Long.MAX_VALUE};
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (DataOutputStream output = new DataOutputStream(new GZIPOutputStream(body))) {
+            Roaring64NavigableMap.bitmapOf(userIds).serializePortable(output);
+        }
+
+        assertThat(client.importData(ImportFormat.ROARING64, "wide", false, body.toByteArray()))
+                .isEqualTo(5);
+        assertThat(client.listUsers("wide AND ALL", 10, QueryOptions.DEFAULT).userIds())
+                .containsExactly(userIds);
+    }
+
+    @Test
+    void replaceIsAtomicWithinEachRangeAndClearsRangesWithoutNewMembers() {
+        RoaringBitmap even = generateEveryOtherId(0, 2 * RANGE_BOUND);
+        RoaringBitmap odd = generateEveryOtherId(1, 2 * RANGE_BOUND);
+        client.importData(ImportFormat.ROARING32, "parity", false, serializeBitmap(even));
+        client.update(List.of(Update.add("parity", 1L << 40)));
+
+        CompletableFuture<Long> replace =
+                client.importDataAsync(ImportFormat.ROARING32, "parity", true, serializeBitmap(odd));
+        do {
+            assertThat(client.count("parity", QueryOptions.DEFAULT.withInterval(0, 2 * RANGE_BOUND))
+                            .count())
+                    .isEqualTo(RANGE_BOUND);
+        } while (!replace.isDone());
+
+        assertThat(replace.join()).isEqualTo(RANGE_BOUND);
+        assertThat(client.count("parity")).isEqualTo(RANGE_BOUND);
+        assertThat(client.listUsers("parity", 2, QueryOptions.DEFAULT).userIds())
+                .containsExactly(1, 3);
+
+        client.importData(ImportFormat.IDS, "parity", true, "99999999\n4\n".getBytes(UTF_8));
+        assertThat(client.listUsers("parity", 9, QueryOptions.DEFAULT).userIds())
+                .containsExactly(4, 99_999_999);
+        client.importData(ImportFormat.ROARING32, "parity", true, serializeBitmap(new RoaringBitmap()));
+        assertThat(client.count("parity")).isZero();
+    }
+
+    @Test
+    void keepsTheOrderOfRowsAcrossBatches() {
+        int userCount = 600_000;
+        StringBuilder csv = new StringBuilder("user_id,tag,op\n");
+        IntStream.range(0, userCount).forEach(id -> csv.append(id * 61).append(",ordered,add\n"));
+        IntStream.range(0, userCount)
+                .forEach(id -> csv.append((userCount - 1 - id) * 61).append(",ordered,remove\n"));
+        IntStream.range(0, 1000).forEach(id -> csv.append(id * 61).append(",ordered,add\n"));
+
+        assertThat(client.importData(
+                        ImportFormat.CSV, null, false, csv.toString().getBytes(UTF_8)))
+                .isEqualTo(2L * userCount + 1000);
+        assertThat(client.count("ordered")).isEqualTo(1000);
+    }
+
+    @Test
+    void invalidImportOfUpTo64MibChangesNothing() throws IOException {
+        byte[] bitmap = serializeBitmap(generateEveryOtherId(0, 500_000_000));
+        assertThat(bitmap.length).isBetween(59 << 20, 64 << 20);
+
+        assertThatThrownBy(() -> client.importData(
+                        ImportFormat.ROARING32, "cut", false, new ByteArrayInputStream(bitmap, 0, bitmap.length - 1)))
+                .hasMessageContaining("invalid_request")
+                .hasMessageContaining("nothing was imported");
+        assertThatThrownBy(() -> client.count("cut")).hasMessageContaining("unknown_tag");
+        for (LocalNode node : cluster.getNodes()) {
+            try (Stream<Path> files = Files.walk(Path.of(node.dataDirectory()))) {
+                assertThat(files)
+                        .noneMatch(file -> file.getFileName().toString().startsWith("import-"));
+            }
+        }
+    }
+
+    @Test
+    void largerInvalidImportSaysHowFarItGot() {
+        byte[] bitmap = serializeBitmap(generateEveryOtherId(0, 570_000_000));
+
+        Throwable failure = catchThrowable(() -> client.importData(
+                ImportFormat.ROARING32, "large", false, new ByteArrayInputStream(bitmap, 0, bitmap.length - 1)));
+
+        long importedCount = client.count("large");
+        assertThat(importedCount).isBetween(250_000_000L, 285_000_000L);
+        assertThat(failure).hasMessageContaining("(" + importedCount + " pairs) is imported");
+    }
+
+    private static RoaringBitmap generateEveryOtherId(int firstId, long toId) {
+        long[] words = new long[1024];
+        Arrays.fill(words, 0x5555_5555_5555_5555L << firstId);
+        RoaringBitmap bitmap = new RoaringBitmap();
+        for (int chunk = 0; chunk < toId >> 16; chunk++) {
+            bitmap.append((char) chunk, new BitmapContainer(words, 1 << 15));
+        }
+        return bitmap;
+    }
+
+    private static byte[] serializeBitmap(RoaringBitmap bitmap) {
+        ByteBuffer buffer = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+        bitmap.serialize(buffer);
+        return buffer.array();
+    }
+}

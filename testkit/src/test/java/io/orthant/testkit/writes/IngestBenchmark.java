@@ -1,0 +1,228 @@
+package io.orthant.testkit.writes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.benchmarks.workload.DataGenerator;
+import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.Profile;
+import io.orthant.benchmarks.workload.UpdateGenerator;
+import io.orthant.benchmarks.workload.UpdatePairs;
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.client.BundleWriter;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagsResponse;
+import io.orthant.server.backup.BackupSummary;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Measures each way into and out of a nine-node cluster with the data of the {@code local} profile, and checks the counts.
+ * Not part of the test suite; run it with {@code mvn -pl testkit -am test -Dtest=IngestBenchmark}.
+ */
+class IngestBenchmark {
+    private static final int CHUNKS_PER_BUNDLE = 16;
+    private static final int CONNECTION_COUNT = 16;
+    private static final int PARTITION_COUNT = 8;
+    private static final int REPETITION_COUNT = 3;
+
+    /** Requests of the update workload per repetition: 10 million pairs. */
+    private static final int REQUEST_COUNT = 2000;
+
+    private final DataGenerator data = new DataGenerator(Profile.LOCAL.createDataset(Long.getLong("seed", 1)));
+    private final UpdateGenerator updates = new UpdateGenerator(data);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void measureIngest() throws Exception {
+        List<byte[]> bundles = IntStream.range(0, data.getDataset().getChunkCount() / CHUNKS_PER_BUNDLE)
+                .parallel()
+                .mapToObj(this::generateBundle)
+                .toList();
+        try (LocalCluster cluster = startCluster("source", 9);
+                OrthantClient client = connect(cluster)) {
+            long pairCount = measureRate("first load of bundles", () -> importInParallel(client, bundles));
+            assertThat(sumTagCounts(client, Dataset.TAG_PREFIX)).isEqualTo(pairCount);
+            System.out.println(
+                    "ranges after the first load: " + client.getRanges().size());
+            for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
+                measureRoaringImport(client, "roaring" + repetition);
+                measureCsvImport(client, repetition);
+            }
+            try (KafkaBroker broker = new KafkaBroker(directory)) {
+                for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
+                    measureKafkaIngest(broker, cluster, client, repetition);
+                }
+            }
+            measureRate("backup", () -> runBackupOperation(client, "backup"));
+        }
+        try (LocalCluster cluster = startCluster("target", 5);
+                OrthantClient client = connect(cluster)) {
+            measureRate("restore into 5 nodes", () -> runBackupOperation(client, "restore"));
+        }
+    }
+
+    private void measureRoaringImport(OrthantClient client, String tag) throws Exception {
+        // Rank 100 holds 5% of the users.
+        var bitmap = data.generateBitmap(101, 0, data.getDataset().getChunkCount(), new char[Dataset.CHUNK_SIZE]);
+        ByteBuffer body = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+        bitmap.serialize(body);
+        measureRate(
+                "roaring32, 10 files in sequence",
+                () -> IntStream.range(0, 10)
+                        .mapToLong(index ->
+                                client.importData(ImportFormat.ROARING32, tag + "-" + index, false, body.array()))
+                        .sum());
+        assertThat(client.count(tag + "-9")).isEqualTo(bitmap.getLongCardinality());
+    }
+
+    private void measureCsvImport(OrthantClient client, int repetition) throws Exception {
+        String prefix = "csv" + repetition + ":";
+        StringBuilder csv = new StringBuilder("user_id,tag\n");
+        long expectedCount = generateAdditions(
+                repetition,
+                (rank, userId) -> csv.append(userId)
+                        .append(',')
+                        .append(prefix)
+                        .append(rank)
+                        .append('\n'));
+        byte[] body = csv.toString().getBytes(UTF_8);
+        measureRate(
+                "CSV, one stream",
+                () -> client.importData(ImportFormat.CSV, null, false, new ByteArrayInputStream(body)));
+        assertThat(sumTagCounts(client, prefix)).isEqualTo(expectedCount);
+    }
+
+    private void measureKafkaIngest(KafkaBroker broker, LocalCluster cluster, OrthantClient client, int repetition)
+            throws Exception {
+        String topic = "kafka" + repetition;
+        broker.createTopic(topic, PARTITION_COUNT);
+        long expectedCount = generateAdditions(
+                REPETITION_COUNT + repetition,
+                (rank, userId) -> broker.produceUpdate(
+                        topic, (int) (userId % PARTITION_COUNT), "add", topic + ":" + rank, userId));
+        broker.flushRecords();
+        measureRate("Kafka, one process with its start-up, one pair per record", () -> {
+            assertThat(broker.startIngest(topic, cluster, "--stop-at-end").waitFor())
+                    .as(broker.readLog())
+                    .isZero();
+            return broker.sumCommittedOffsets(topic);
+        });
+        assertThat(sumTagCounts(client, topic + ":")).isEqualTo(expectedCount);
+    }
+
+    /** Passes the scattered pairs of the update workload to {@code action}, and returns how many are distinct. */
+    private long generateAdditions(int repetition, BiConsumer<Integer, Long> action) {
+        LongStream.Builder keys = LongStream.builder();
+        for (int request = 0; request < REQUEST_COUNT; request++) {
+            UpdatePairs pairs = updates.generateRequest((long) repetition * REQUEST_COUNT + request);
+            for (int index = 0; index < pairs.getPairCount(); index++) {
+                action.accept(pairs.ranks()[index], pairs.userIds()[index]);
+                keys.add(pairs.userIds()[index] << 20 | pairs.ranks()[index]);
+            }
+        }
+        long[] sorted = keys.build().sorted().toArray();
+        return IntStream.range(0, sorted.length)
+                .filter(index -> index == 0 || sorted[index] != sorted[index - 1])
+                .count();
+    }
+
+    private byte[] generateBundle(int index) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        char[] scratch = new char[Dataset.CHUNK_SIZE];
+        try {
+            BundleWriter writer = new BundleWriter(bytes);
+            for (int rank = 1; rank <= data.getDataset().tagCount(); rank++) {
+                writer.write(
+                        Dataset.getTagName(rank),
+                        data.generateBitmap(rank, index * CHUNKS_PER_BUNDLE, (index + 1) * CHUNKS_PER_BUNDLE, scratch));
+            }
+            writer.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static long importInParallel(OrthantClient client, List<byte[]> bundles) throws Exception {
+        try (ExecutorService connections = Executors.newFixedThreadPool(CONNECTION_COUNT)) {
+            long pairCount = 0;
+            for (Future<Long> result : bundles.stream()
+                    .map(bundle -> connections.submit(() ->
+                            client.importData(ImportFormat.BUNDLE, null, false, new ByteArrayInputStream(bundle))))
+                    .toList()) {
+                pairCount += result.get();
+            }
+            return pairCount;
+        }
+    }
+
+    private static long runBackupOperation(OrthantClient client, String operation) {
+        BackupSummary summary = client.post("/v1/admin/" + operation, Map.of("name", "benchmark"), BackupSummary.class);
+        System.out.println(summary);
+        return summary.pairCount();
+    }
+
+    private static long sumTagCounts(OrthantClient client, String prefix) {
+        long total = 0;
+        String fromTag = null;
+        do {
+            TagsResponse page = client.listTags(prefix, fromTag, 4096);
+            total += page.tags().stream().mapToLong(TagCount::count).sum();
+            fromTag = page.nextTag();
+        } while (fromTag != null);
+        return total;
+    }
+
+    private static long measureRate(String name, Callable<Long> operation) throws Exception {
+        long startNanos = System.nanoTime();
+        long pairCount = operation.call();
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        System.out.printf(
+                Locale.ROOT,
+                "%s: %,d pairs in %.2f s, %.2f million/s%n",
+                name,
+                pairCount,
+                seconds,
+                pairCount / seconds / 1e6);
+        return pairCount;
+    }
+
+    private LocalCluster startCluster(String name, int nodeCount) throws IOException {
+        return LocalCluster.start(
+                directory.resolve(name),
+                LocalClusterOptions.ofFreePorts(nodeCount)
+                        .withHeap("2g")
+                        .withServerArguments(_ -> List.of(
+                                "--backup-dir", directory.resolve("backups").toString())));
+    }
+
+    private static OrthantClient connect(LocalCluster cluster) throws IOException {
+        return cluster.createClientBuilder()
+                .queryTimeout(Duration.ofMinutes(1))
+                .writeTimeout(Duration.ofMinutes(5))
+                .build();
+    }
+}

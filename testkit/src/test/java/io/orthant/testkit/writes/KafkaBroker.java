@@ -1,0 +1,131 @@
+package io.orthant.testkit.writes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.orthant.cli.Main;
+import io.orthant.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** A real single-node broker in KRaft mode, in its own process on loopback, and consumer processes for it. */
+final class KafkaBroker implements AutoCloseable {
+    final String address;
+    final Admin admin;
+
+    private final Path directory;
+    private final List<Process> processes = new ArrayList<>();
+    private final KafkaProducer<byte[], byte[]> producer;
+
+    KafkaBroker(Path directory) throws IOException, InterruptedException {
+        this.directory = directory;
+        String controllerAddress;
+        try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ServerSocket controller = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + broker.getLocalPort();
+            controllerAddress = "127.0.0.1:" + controller.getLocalPort();
+        }
+        Path configuration = Files.writeString(
+                directory.resolve("broker.properties"),
+                String.join(
+                        "\n",
+                        "process.roles=broker,controller",
+                        "node.id=1",
+                        "controller.quorum.voters=1@" + controllerAddress,
+                        "listeners=PLAINTEXT://" + address + ",CONTROLLER://" + controllerAddress,
+                        "controller.listener.names=CONTROLLER",
+                        "log.dirs=" + directory.resolve("kafka"),
+                        "offsets.topic.replication.factor=1",
+                        "offsets.topic.num.partitions=1",
+                        "group.initial.rebalance.delay.ms=0",
+                        "group.min.session.timeout.ms=1000"));
+        String clusterId = Uuid.randomUuid().toString();
+        if (startJava("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", configuration.toString())
+                        .waitFor()
+                != 0) {
+            throw new IOException("formatting the broker's storage failed: " + readLog());
+        }
+        startJava("kafka.Kafka", configuration.toString());
+        System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+        admin = Admin.create(Map.of("bootstrap.servers", address));
+        producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "batch.size", 256 << 10, "linger.ms", 5),
+                new ByteArraySerializer(),
+                new ByteArraySerializer());
+    }
+
+    void createTopic(String topic, int partitionCount) throws InterruptedException, ExecutionException {
+        admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
+                .all()
+                .get();
+    }
+
+    void produceValue(String topic, int partition, String value) {
+        producer.send(new ProducerRecord<>(topic, partition, null, value.getBytes(UTF_8)));
+    }
+
+    void produceUpdate(String topic, int partition, String op, String tag, long userId) {
+        produceValue(topic, partition, "{\"op\":\"" + op + "\",\"tag\":\"" + tag + "\",\"user_ids\":[" + userId + "]}");
+    }
+
+    void flushRecords() {
+        producer.flush();
+    }
+
+    long sumCommittedOffsets(String groupId) throws InterruptedException, ExecutionException {
+        return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().values().stream()
+                .mapToLong(offset -> offset.offset())
+                .sum();
+    }
+
+    /** Starts {@code orthant ingest kafka} with a group that is named like the topic. */
+    Process startIngest(String topic, LocalCluster cluster, String... options) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of("ingest", "kafka", "--bootstrap-servers", address));
+        arguments.addAll(List.of("--topic", topic, "--group", topic, "--url", String.join(",", cluster.getUrls())));
+        arguments.addAll(List.of(options));
+        return startJava(Main.class.getName(), arguments.toArray(String[]::new));
+    }
+
+    /** Returns the output of all processes. */
+    String readLog() throws IOException {
+        return Files.readString(directory.resolve("processes.log"));
+    }
+
+    @Override
+    public void close() {
+        producer.close(Duration.ZERO);
+        admin.close(Duration.ZERO);
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    private Process startJava(String mainClass, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("processes.log").toFile()))
+                .start();
+        processes.add(process);
+        return process;
+    }
+}

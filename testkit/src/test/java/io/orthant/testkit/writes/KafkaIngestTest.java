@@ -1,0 +1,213 @@
+package io.orthant.testkit.writes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.cli.kafka.KafkaIngest;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.Update;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class KafkaIngestTest {
+    private static KafkaBroker broker;
+    private static LocalCluster cluster;
+    private static OrthantClient client;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws Exception {
+        broker = new KafkaBroker(directory);
+        cluster = LocalCluster.start(
+                directory.resolve("cluster"), LocalClusterOptions.ofFreePorts(1).withHeap("256m"));
+        client = cluster.createClientBuilder().build();
+        client.getAdmin().split(65_536);
+    }
+
+    @AfterAll
+    static void stopServers() {
+        broker.close();
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void lateWriteOfAnEarlierConsumerUndoesNothing() throws Exception {
+        broker.createTopic("late", 1);
+        broker.produceUpdate("late", 0, "add", "late", 1);
+        broker.produceUpdate("late", 0, "add", "late", 70_000);
+        broker.flushRecords();
+        List<Supplier<CompletableFuture<Long>>> delayedRequests = new ArrayList<>();
+        assertThatThrownBy(() -> ingestToEnd("late", null, (updates, producerId, sequence) -> {
+                    delayedRequests.add(() -> client.updateAsync(updates, producerId, sequence));
+                    return CompletableFuture.failedFuture(new OrthantException(ErrorCode.INTERNAL, "crash"));
+                }))
+                .hasMessageContaining("crash");
+        assertThat(broker.sumCommittedOffsets("late")).isZero();
+        broker.produceUpdate("late", 0, "remove", "late", 1);
+        broker.flushRecords();
+
+        ingestToEnd("late", null, client::updateAsync);
+
+        assertThatThrownBy(delayedRequests.getFirst().get()::join).hasMessageContaining("conflict");
+        assertThat(listUsers("late")).containsExactly(70_000);
+        assertThat(broker.sumCommittedOffsets("late")).isEqualTo(3);
+    }
+
+    @Test
+    void replayInOtherBatchesNeverGoesBackAndFillsWhatIsMissing() throws Exception {
+        broker.createTopic("replay", 1);
+        broker.produceUpdate("replay", 0, "add", "replay", 1);
+        broker.produceUpdate("replay", 0, "add", "replay", 70_000);
+        broker.produceUpdate("replay", 0, "remove", "replay", 1);
+        broker.flushRecords();
+        // The first consumer reaches only the first range, with all three records, and crashes.
+        assertThatThrownBy(() -> ingestToEnd(
+                        "replay",
+                        null,
+                        (_, producerId, _) -> client.updateAsync(
+                                        List.of(Update.add("replay", 1), Update.remove("replay", 1)), producerId, 2)
+                                .thenCompose(_ -> CompletableFuture.failedFuture(new IllegalStateException("crash")))))
+                .hasMessageContaining("crash");
+        List<Long> seenUserIds = new ArrayList<>();
+
+        ingestToEnd("replay", null, (updates, producerId, sequence) -> {
+            CompletableFuture<Long> response = null;
+            for (int index = 0; index < updates.size(); index++) {
+                response = client.updateAsync(
+                        updates.subList(index, index + 1), producerId, sequence - updates.size() + 1 + index);
+                response.exceptionally(_ -> 0L).join();
+                Arrays.stream(listUsers("replay")).forEach(seenUserIds::add);
+            }
+            return response;
+        });
+
+        assertThat(seenUserIds).doesNotContain(1L);
+        assertThat(listUsers("replay")).containsExactly(70_000);
+    }
+
+    @Test
+    void invalidRecordStopsTheConsumerOrGoesToTheDeadLetterFile(@TempDir Path directory) throws Exception {
+        broker.createTopic("bad", 1);
+        broker.produceUpdate("bad", 0, "add", "bad", 1);
+        broker.produceUpdate("bad", 0, "add", "bad", -2);
+        broker.produceValue("bad", 0, "{\"op\":\"add\",\"tag\":\"bad\",\"user_id\":\"3\",\"source\":{\"tag\":1}}");
+        broker.produceValue("bad", 0, "not JSON");
+        broker.flushRecords();
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+
+        assertThatThrownBy(() -> ingestToEnd("bad", null, client::updateAsync))
+                .hasMessageContaining("partition 0, at offset 1: user ID \"-2\"");
+        assertThat(listUsers("bad")).containsExactly(1);
+        assertThat(broker.sumCommittedOffsets("bad")).isEqualTo(1);
+
+        ingestToEnd("bad", deadLetters, client::updateAsync);
+        assertThat(listUsers("bad")).containsExactly(1, 3);
+        assertThat(broker.sumCommittedOffsets("bad")).isEqualTo(4);
+        assertThat(Files.readAllLines(deadLetters))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("\"offset\":1"),
+                        line -> assertThat(line).contains("\"offset\":3", "\"value_base64\":\"bm90IEpTT04=\""));
+    }
+
+    @Test
+    void recordsThatKafkaDeletedBeforeTheyWereAppliedAreReported() throws Exception {
+        broker.createTopic("expired", 1);
+        broker.produceUpdate("expired", 0, "add", "expired", 1);
+        broker.flushRecords();
+        ingestToEnd("expired", null, client::updateAsync);
+        broker.produceUpdate("expired", 0, "add", "expired", 2);
+        broker.flushRecords();
+        broker.admin
+                .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(2)))
+                .all()
+                .get();
+
+        assertThatThrownBy(() -> ingestToEnd("expired", null, client::updateAsync))
+                .hasMessageContaining("updates may be missing");
+    }
+
+    @Test
+    void keepsOrderWhileConsumersAreKilledAndPaused(@TempDir Path directory) throws Exception {
+        int partitionCount = 4;
+        broker.createTopic("faults", partitionCount);
+        Path configuration = Files.writeString(
+                directory.resolve("consumer.properties"), "session.timeout.ms=1500\nheartbeat.interval.ms=200");
+        Set<Long> expected = new TreeSet<>();
+        SplittableRandom random = new SplittableRandom(1);
+        AtomicLong recordCount = new AtomicLong();
+        Callable<Void> produceUntilProgress = () -> {
+            long targetOffsetSum = recordCount.get() + 200;
+            while (broker.sumCommittedOffsets("faults") < targetOffsetSum) {
+                for (int index = 0; index < 200; index++, recordCount.incrementAndGet()) {
+                    long userId = random.nextLong(500) * 257;
+                    boolean isAdd = expected.add(userId) || !expected.remove(userId);
+                    broker.produceUpdate(
+                            "faults", (int) (userId % partitionCount), isAdd ? "add" : "remove", "faults", userId);
+                }
+                Thread.sleep(10);
+            }
+            return null;
+        };
+
+        Process killed = broker.startIngest("faults", cluster, "--consumer-config", configuration.toString());
+        Process paused = broker.startIngest("faults", cluster, "--consumer-config", configuration.toString());
+        produceUntilProgress.call();
+        killed.destroyForcibly();
+        produceUntilProgress.call();
+        sendSignal("STOP", paused);
+        Process survivor = broker.startIngest("faults", cluster, "--consumer-config", configuration.toString());
+        produceUntilProgress.call();
+        sendSignal("CONT", paused);
+        produceUntilProgress.call();
+        while (broker.sumCommittedOffsets("faults") < recordCount.get()) {
+            Thread.sleep(50);
+        }
+
+        assertThat(paused.isAlive() && survivor.isAlive()).as(broker.readLog()).isTrue();
+        assertThat(listUsers("faults")).containsExactly(expected.toArray(Long[]::new));
+    }
+
+    private static void sendSignal(String signal, Process process) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private static void ingestToEnd(String topic, Path deadLetterFile, KafkaIngest.UpdateSender sender)
+            throws IOException {
+        KafkaIngest.Settings settings =
+                new KafkaIngest.Settings(broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true);
+        new KafkaIngest(settings, sender).ingestRecords();
+    }
+
+    private static long[] listUsers(String tag) {
+        return client.listUsers(tag, 1000, QueryOptions.DEFAULT).userIds();
+    }
+}
