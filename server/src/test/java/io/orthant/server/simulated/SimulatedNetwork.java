@@ -18,6 +18,11 @@ public final class SimulatedNetwork {
         long getExtraDelayNanos(String senderNodeId, String receiverNodeId, Record message);
     }
 
+    /** Replaces each message as it is sent, so that a scenario can drop one part of it. */
+    public interface Rewriter {
+        Record rewriteMessage(String senderNodeId, String receiverNodeId, Record message);
+    }
+
     /** Observes each message that is put on the network. */
     public interface Observer {
         void observeMessage(String senderNodeId, String receiverNodeId, Lane lane, Record message, int byteCount);
@@ -51,6 +56,7 @@ public final class SimulatedNetwork {
     private boolean requiresJoin;
     private @Nullable Interceptor interceptor;
     private @Nullable Observer observer;
+    private @Nullable Rewriter rewriter;
 
     SimulatedNetwork(Simulation simulation, RecordCodec codec) {
         this.simulation = simulation;
@@ -76,6 +82,10 @@ public final class SimulatedNetwork {
 
     public void setInterceptor(@Nullable Interceptor interceptor) {
         this.interceptor = interceptor;
+    }
+
+    public void setRewriter(@Nullable Rewriter rewriter) {
+        this.rewriter = rewriter;
     }
 
     public void setObserver(@Nullable Observer observer) {
@@ -128,8 +138,10 @@ public final class SimulatedNetwork {
         });
     }
 
-    void sendMessage(SimulatedProcess sender, SimulatedMachine receiver, Lane lane, Record message) {
+    void sendMessage(SimulatedProcess sender, SimulatedMachine receiver, Lane lane, Record original) {
         String senderNodeId = sender.getEnvironment().nodeId();
+        Record message =
+                rewriter == null ? original : rewriter.rewriteMessage(senderNodeId, receiver.getNodeId(), original);
         byte[] bytes = codec.encode(message);
         if (observer != null) {
             observer.observeMessage(senderNodeId, receiver.getNodeId(), lane, message, bytes.length);

@@ -1,0 +1,39 @@
+package io.orthant.testkit.simulator;
+
+import java.util.Locale;
+
+/** The content of one cell: a byte of users for each of its producer's tags, and one for the known users. */
+record CellState(long bits) {
+    static final CellState EMPTY = new CellState(0);
+
+    private static final int KNOWN_USERS = Users.TAGS_PER_PRODUCER;
+
+    int getMembers(int tag) {
+        return (int) (bits >>> (8 * tag)) & 0xFF;
+    }
+
+    int getKnownUsers() {
+        return getMembers(KNOWN_USERS);
+    }
+
+    CellState withMembers(int tag, int users) {
+        return new CellState((bits & ~(0xFFL << (8 * tag))) | (long) users << (8 * tag));
+    }
+
+    CellState addUsers(int tag, int users) {
+        return withMembers(tag, getMembers(tag) | users).withMembers(KNOWN_USERS, getKnownUsers() | users);
+    }
+
+    CellState removeUsers(int tag, int users) {
+        return withMembers(tag, getMembers(tag) & ~users);
+    }
+
+    CellState deleteUsers(int users) {
+        return new CellState(bits & ~(users * 0x0101010101L));
+    }
+
+    @Override
+    public String toString() {
+        return String.format(Locale.ROOT, "%010x", bits);
+    }
+}

@@ -1,0 +1,121 @@
+package io.orthant.testkit.simulator;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteOptions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A write request of one producer: how to send it, and what it does to a cell. */
+record ModelWrite(
+        String text, Sender sender, Effect effect, @Nullable ModelExpression savedTag) {
+    interface Sender {
+        CompletableFuture<?> send(WriteCoordinator writes, WriteOptions options);
+    }
+
+    interface Effect {
+        CellState apply(int chunk, CellState state);
+    }
+
+    /** Draws any kind of write; {@code maxFillerCount} limits the IDs that only add log volume. */
+    static ModelWrite draw(RandomGenerator random, int producer, int maxFillerCount) {
+        int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
+        String name = Users.getTagName(producer, tag);
+        return switch (random.nextInt(20)) {
+            case 0 ->
+                new ModelWrite(
+                        "drop " + name,
+                        (writes, options) -> writes.dropTag(name, options),
+                        (_, state) -> state.withMembers(tag, 0),
+                        null);
+            case 1 -> drawDeletion(random, producer);
+            case 2, 3, 4 -> drawSave(random, producer, tag);
+            default -> drawUpdate(random, producer, maxFillerCount);
+        };
+    }
+
+    static ModelWrite drawUpdate(RandomGenerator random, int producer, int maxFillerCount) {
+        List<Step> steps = new ArrayList<>();
+        long chunkMask = random.nextInt(3) == 0 ? 0xFFL << (8 * random.nextInt(Users.CHUNK_COUNT)) : -1L;
+        for (int i = random.nextInt(1, 5); i > 0; i--) {
+            Kind kind = random.nextInt(30) == 0 ? Kind.CLEAR : random.nextBoolean() ? Kind.ADD : Kind.REMOVE;
+            steps.add(new Step(
+                    kind,
+                    random.nextInt(Users.TAGS_PER_PRODUCER),
+                    kind == Kind.CLEAR ? 0 : random.nextLong() & chunkMask));
+        }
+        long[] fillerIds = new long[random.nextInt(4) == 0 ? random.nextInt(maxFillerCount) : 0];
+        Arrays.setAll(fillerIds, _ -> random.nextLong(10L << IdInterval.CHUNK_BITS));
+        return createUpdate(producer, steps, fillerIds);
+    }
+
+    /** One update of a batch; {@code users} has one byte per chunk. */
+    record Step(Kind kind, int tag, long users) {
+        @Override
+        public String toString() {
+            return kind + " " + (char) ('a' + tag) + " " + Long.toHexString(users);
+        }
+    }
+
+    static ModelWrite createUpdate(int producer, List<Step> steps, long[] fillerIds) {
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        for (Step step : steps) {
+            builder.append(
+                    step.kind, Users.getTagName(producer, step.tag), IdSet.of(Users.toUserIds(producer, step.users)));
+        }
+        if (fillerIds.length > 0) {
+            builder.append(Kind.REMOVE, "filler", fillerIds, fillerIds.length);
+        }
+        UpdateBatch batch = builder.build();
+        Effect effect = (chunk, state) -> {
+            CellState result = state;
+            for (Step step : steps) {
+                result = switch (step.kind) {
+                    case ADD -> result.addUsers(step.tag, getUsers(step.users, chunk));
+                    case REMOVE -> result.removeUsers(step.tag, getUsers(step.users, chunk));
+                    default -> result.withMembers(step.tag, 0);
+                };
+            }
+            return result;
+        };
+        return new ModelWrite(steps.toString(), (writes, options) -> writes.update(batch, options), effect, null);
+    }
+
+    /** Half of the saves toggle members, so that applying one twice is visible. */
+    private static ModelWrite drawSave(RandomGenerator random, int producer, int tag) {
+        ModelExpression target = ModelExpression.ofTag(producer, tag);
+        ModelExpression operand = ModelExpression.drawOverTags(random, producer, random.nextInt(2));
+        ModelExpression source = random.nextBoolean() ? target.toggle(operand) : operand;
+        return new ModelWrite(
+                "save " + target + " = " + source,
+                (writes, options) -> writes.saveTag(target.text(), source.text(), options),
+                (_, state) -> state.withMembers(tag, source.meaning().selectUsers(producer, state)),
+                target);
+    }
+
+    private static ModelWrite drawDeletion(RandomGenerator random, int producer) {
+        long users = (random.nextLong() & random.nextLong()) | 1;
+        return new ModelWrite(
+                "delete " + Long.toHexString(users),
+                (writes, options) -> writes.deleteUsers(IdSet.of(Users.toUserIds(producer, users)), options),
+                (chunk, state) -> state.deleteUsers(getUsers(users, chunk)),
+                null);
+    }
+
+    private static int getUsers(long masksByChunk, int chunk) {
+        return (int) (masksByChunk >>> (8 * chunk)) & 0xFF;
+    }
+
+    Set<CellState> applyToAll(int chunk, Set<CellState> states) {
+        return states.stream().map(state -> effect.apply(chunk, state)).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,64 @@
+package io.orthant.testkit.simulator;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReadView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Checks the replicas themselves, which finds a defect before, or without, a wrong answer. */
+final class ReplicaInvariants {
+    private record Position(long rangeId, long termOrIndex) {}
+
+    private record Content(RangeDescriptor descriptor, long digest, Map<String, String> metadata) {}
+
+    private final Map<Position, String> leadersByTerm = new HashMap<>();
+    private final Map<Position, Content> contentsByIndex = new HashMap<>();
+    private final Map<LocalReplica, Long> checkedIndexes = new java.util.IdentityHashMap<>();
+
+    void watchNode(SimulatedNode node) {
+        node.findCore().getReplicas().addChangeListener(replica -> {
+            if (replica.isLeader()) {
+                Position term = new Position(
+                        replica.getDescriptor().getRangeId(),
+                        replica.getStatus().term());
+                String leaderNodeId = leadersByTerm.computeIfAbsent(term, _ -> node.getNodeId());
+                if (!leaderNodeId.equals(node.getNodeId())) {
+                    throw new Violation(Violation.Check.ELECTION, leaderNodeId + " and " + node + " both led " + term);
+                }
+            }
+            checkTiling(node);
+        });
+    }
+
+    /** Compares the content of each replica with that of every replica that was seen at the same index. */
+    void checkNode(SimulatedNode node) {
+        for (LocalReplica replica : node.getReplicas()) {
+            ReadView view = replica.getView();
+            if (Objects.equals(checkedIndexes.put(replica, view.appliedIndex()), view.appliedIndex())) {
+                continue;
+            }
+            Position index = new Position(view.descriptor().getRangeId(), view.appliedIndex());
+            Content content = new Content(view.descriptor(), view.data().computeDigest(), view.metadata());
+            Content expected = contentsByIndex.computeIfAbsent(index, _ -> content);
+            if (!content.equals(expected)) {
+                throw new Violation(
+                        Violation.Check.DIVERGENCE,
+                        node + " has " + content + " at " + index + ", another had " + expected);
+            }
+        }
+    }
+
+    private static void checkTiling(SimulatedNode node) {
+        IdInterval previous = RangeDescriptor.SYSTEM_INTERVAL;
+        for (LocalReplica replica : node.getReplicas()) {
+            IdInterval interval = replica.getDescriptor().interval();
+            if (interval.overlaps(previous)) {
+                throw new Violation(Violation.Check.TILING, node + " holds both " + previous + " and " + interval);
+            }
+            previous = interval;
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package io.orthant.testkit.simulator;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Member;
+import io.orthant.server.node.NodeCore;
+import io.orthant.server.node.WireFormat;
+import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReplicaStatus;
+import io.orthant.server.simulated.SimulatedMachine;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one simulation, and a view of all their replicas. */
+final class SimulatedCluster {
+    record Settings(int nodeCount, long heapBytes, long rangeBytes, boolean isPlacementAutomatic, boolean usesRelays) {
+        static Settings ofManualPlacement(int nodeCount, long heapBytes) {
+            return new Settings(nodeCount, heapBytes, PlacementOptions.DEFAULT_RANGE_BYTES, false, false);
+        }
+    }
+
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final Simulation simulation;
+    private final Map<String, SimulatedNode> nodesById = new HashMap<>();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final ReplicaInvariants invariants = new ReplicaInvariants();
+
+    SimulatedCluster(long seed, Settings settings) {
+        simulation = new Simulation(seed, WireFormat.CODEC);
+        simulation.getNetwork().requireJoin();
+        List<SimulatedMachine> machines = IntStream.rangeClosed(1, settings.nodeCount)
+                .mapToObj(number -> simulation.addMachine("n" + number))
+                .toList();
+        List<String> seedAddresses =
+                machines.stream().limit(3).map(SimulatedMachine::getAddress).toList();
+        for (SimulatedMachine machine : machines) {
+            PlacementOptions placement = new PlacementOptions(
+                    machine.getAddress(),
+                    "http://" + machine.getNodeId(),
+                    "",
+                    seedAddresses,
+                    settings.rangeBytes,
+                    settings.isPlacementAutomatic);
+            SimulatedNode node = new SimulatedNode(
+                    simulation,
+                    machine,
+                    new NodeCore.Options(placement, false, settings.usesRelays),
+                    settings.heapBytes,
+                    invariants::watchNode);
+            nodes.add(node);
+            nodesById.put(node.getNodeId(), node);
+        }
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    List<SimulatedNode> getNodes() {
+        return nodes;
+    }
+
+    SimulatedNode getNode(String nodeId) {
+        return nodesById.get(nodeId);
+    }
+
+    SimulatedNode drawNode(RandomGenerator random) {
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    /** Starts all nodes and founds the cluster. */
+    void initialize() {
+        nodes.forEach(SimulatedNode::start);
+        simulation.runFor(POLL_INTERVAL);
+        simulation.awaitResult(nodes.getFirst().findCore().getAdmin().initialize(nodes.size(), RECOVERY_TIMEOUT));
+        waitUntilRecovered();
+    }
+
+    void checkReplicas() {
+        nodes.forEach(invariants::checkNode);
+    }
+
+    /** Returns the node that leads the range in the highest term, or null. */
+    @Nullable
+    SimulatedNode findLeader(long rangeId) {
+        return nodes.stream()
+                .filter(node -> node.findReplica(rangeId) != null
+                        && node.findReplica(rangeId).isLeader())
+                .max(Comparator.comparingLong(
+                        node -> node.findReplica(rangeId).getStatus().term()))
+                .orElse(null);
+    }
+
+    /** Returns the newest descriptor that any process has of each range, by range ID; the system range is first. */
+    NavigableMap<Long, RangeDescriptor> collectDescriptors() {
+        NavigableMap<Long, RangeDescriptor> descriptors = new TreeMap<>();
+        for (SimulatedNode node : nodes) {
+            for (LocalReplica replica : node.getReplicas()) {
+                descriptors.merge(
+                        replica.getDescriptor().getRangeId(),
+                        replica.getDescriptor(),
+                        (first, second) -> first.getGeneration() >= second.getGeneration() ? first : second);
+            }
+        }
+        return descriptors;
+    }
+
+    void waitUntilRecovered() {
+        waitUntilNoDefect(this::findDefect, RECOVERY_TIMEOUT);
+    }
+
+    /** Polls {@code defectFinder} until it returns null. */
+    void waitUntilNoDefect(Supplier<@Nullable String> defectFinder, Duration timeout) {
+        long deadline = simulation.getNanoTime() + timeout.toNanos();
+        for (String defect = defectFinder.get(); defect != null; defect = defectFinder.get()) {
+            if (simulation.getNanoTime() > deadline) {
+                throw new Violation(Violation.Check.LIVENESS, defect + " after " + timeout + describeReplicas());
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns null if all nodes are ready and every range has a leader and three intact voters that are in sync. */
+    @Nullable
+    String findDefect() {
+        for (SimulatedNode node : nodes) {
+            if (!node.isRunning()
+                    || !node.findCore().getView().isReady()
+                    || !node.findCore().getReplicas().isStarted()) {
+                return "node " + node + " is not ready";
+            }
+        }
+        NavigableMap<Long, RangeDescriptor> descriptors = collectDescriptors();
+        if (!descriptors.containsKey(RangeDescriptor.SYSTEM_RANGE_ID)) {
+            return "the system range has no replica";
+        }
+        long nextId = 0;
+        for (RangeDescriptor descriptor : descriptors.values()) {
+            if (descriptor.interval().firstId() != nextId) {
+                return "the ranges do not tile at ID " + nextId;
+            }
+            nextId = descriptor.interval().lastId() + 1;
+            String defect = findRangeDefect(descriptor);
+            if (defect != null) {
+                return "range " + descriptor.getRangeId() + " " + defect;
+            }
+        }
+        return nextId == Long.MIN_VALUE ? null : "no range starts at ID " + nextId;
+    }
+
+    private @Nullable String findRangeDefect(RangeDescriptor descriptor) {
+        long rangeId = descriptor.getRangeId();
+        SimulatedNode leader = findLeader(rangeId);
+        if (leader == null) {
+            return "has no leader";
+        }
+        List<Member> voters = descriptor.configuration().getVoters();
+        if (voters.size() != Math.min(3, nodes.size())) {
+            return "has " + voters.size() + " voters";
+        }
+        ReplicaStatus status = leader.findReplica(rangeId).getStatus();
+        for (Member voter : voters) {
+            LocalReplica replica = getNode(voter.nodeId()).findReplica(rangeId);
+            if (replica == null
+                    || replica.attest() == null
+                    || replica.attest().term() != status.term()
+                    || !replica.getDescriptor().equals(descriptor)
+                    || !status.inSyncNodeIds().contains(voter.nodeId())) {
+                return "is not in sync on " + voter.nodeId();
+            }
+        }
+        return null;
+    }
+
+    String describeReplicas() {
+        StringBuilder text = new StringBuilder();
+        for (long rangeId : collectDescriptors().keySet()) {
+            for (SimulatedNode node : nodes) {
+                LocalReplica replica = node.findReplica(rangeId);
+                if (replica != null) {
+                    ReplicaStatus status = replica.getStatus();
+                    text.append(String.format(
+                            Locale.ROOT,
+                            "%n  range %d..%d on %s: generation %d %s term %d leader %s applied %d%s",
+                            rangeId,
+                            status.descriptor().interval().lastId() >> IdInterval.CHUNK_BITS,
+                            node,
+                            status.descriptor().getGeneration(),
+                            status.descriptor().configuration().members().stream()
+                                    .map(member ->
+                                            member.nodeId() + "#" + member.replicaId() + (member.isVoter() ? "" : "L"))
+                                    .toList(),
+                            status.term(),
+                            status.leaderNodeId(),
+                            status.appliedIndex(),
+                            status.isRecovering() ? " recovering" : ""));
+                }
+            }
+        }
+        return text.toString();
+    }
+}

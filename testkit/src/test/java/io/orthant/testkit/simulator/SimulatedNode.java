@@ -1,0 +1,161 @@
+package io.orthant.testkit.simulator;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.node.NodeCore;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.simulated.SimulatedMachine;
+import io.orthant.server.simulated.SimulatedProcess;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A machine and the node core that runs on it, as a client and an operator see them. */
+final class SimulatedNode {
+    interface Callback<T> {
+        void handleReply(T result, @Nullable OrthantException error);
+    }
+
+    /** How much longer than a request's timeout a client waits for the reply. */
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Simulation simulation;
+    private final SimulatedMachine machine;
+    private final NodeCore.Options options;
+    private final long heapBytes;
+    private final Consumer<SimulatedNode> startListener;
+    private @Nullable NodeCore core;
+
+    SimulatedNode(
+            Simulation simulation,
+            SimulatedMachine machine,
+            NodeCore.Options options,
+            long heapBytes,
+            Consumer<SimulatedNode> startListener) {
+        this.simulation = simulation;
+        this.machine = machine;
+        this.options = options;
+        this.heapBytes = heapBytes;
+        this.startListener = startListener;
+    }
+
+    String getNodeId() {
+        return machine.getNodeId();
+    }
+
+    SimulatedMachine getMachine() {
+        return machine;
+    }
+
+    /** Returns the core of the running or paused process. */
+    @Nullable
+    NodeCore findCore() {
+        return machine.findProcess() == null ? null : core;
+    }
+
+    /** Returns whether the process exists and is not paused. */
+    boolean isRunning() {
+        SimulatedProcess process = machine.findProcess();
+        return process != null && !process.isPaused();
+    }
+
+    Collection<? extends LocalReplica> getReplicas() {
+        return findCore() == null ? List.of() : core.getReplicas().getReplicas();
+    }
+
+    @Nullable
+    LocalReplica findReplica(long rangeId) {
+        return findCore() == null ? null : core.getReplicas().findReplica(rangeId);
+    }
+
+    /** Starts the process unless it exists. */
+    void start() {
+        if (machine.findProcess() == null) {
+            // A composite registry without members discards all measurements.
+            SimulatedProcess process = machine.startProcess(heapBytes, new CompositeMeterRegistry());
+            core = new NodeCore(process.getEnvironment(), process.getTransport(), options);
+            process.getEnvironment().loop().execute(core::start);
+            startListener.accept(this);
+        }
+    }
+
+    void pause() {
+        if (isRunning()) {
+            machine.findProcess().pause();
+        }
+    }
+
+    void resume() {
+        if (machine.findProcess() != null && !isRunning()) {
+            machine.findProcess().resume();
+        }
+    }
+
+    /**
+     * Calls {@code callback} once, outside the node. Without a reply the error is {@code transport}, and a paused node may
+     * still execute the request later.
+     */
+    <T> void sendRequest(
+            Object description,
+            Duration timeout,
+            Function<NodeCore, CompletableFuture<? extends T>> request,
+            Callback<T> callback) {
+        simulation.trace(() -> "client => " + getNodeId() + " " + description);
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        reply.whenComplete((result, failure) -> simulation.schedule(0, () -> {
+            OrthantException error = failure == null ? null : OrthantException.from(failure);
+            simulation.trace(
+                    () -> "client <= " + getNodeId() + " " + description + ": " + (error == null ? result : error));
+            if (error != null && error.getCode() == ErrorCode.INTERNAL) {
+                throw new AssertionError("internal error in " + description + ": " + error.getDetail(), error);
+            }
+            callback.handleReply(result, error);
+        }));
+        SimulatedProcess process = machine.findProcess();
+        simulation.schedule(process == null ? 1_000_000 : timeout.toNanos() + GRACE_NANOS, () -> {
+            if (!reply.isDone()) {
+                reply.completeExceptionally(new OrthantException(ErrorCode.TRANSPORT, "no reply"));
+            }
+        });
+        if (process == null) {
+            return;
+        }
+        NodeCore receiver = core;
+        EventLoop loop = process.getEnvironment().loop();
+        loop.execute(() -> {
+            CompletableFuture<? extends T> future = request.apply(receiver);
+            future.whenComplete((result, failure) -> {
+                if (failure == null) {
+                    reply.complete(result);
+                } else {
+                    reply.completeExceptionally(failure);
+                }
+            });
+            loop.schedule(timeout.toNanos(), () -> checkDeadline(loop, future, description, 20));
+        });
+    }
+
+    @Override
+    public String toString() {
+        return getNodeId();
+    }
+
+    /** Waits in many short steps, so that pauses of the node do not use up the grace period. */
+    private void checkDeadline(EventLoop loop, CompletableFuture<?> future, Object description, int remainingSteps) {
+        if (future.isDone()) {
+            return;
+        }
+        if (remainingSteps == 0) {
+            throw new Violation(Violation.Check.DEADLINE, description + " has outlived its timeout");
+        }
+        loop.schedule(GRACE_NANOS / 20, () -> checkDeadline(loop, future, description, remainingSteps - 1));
+    }
+}

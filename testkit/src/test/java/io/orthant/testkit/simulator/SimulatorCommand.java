@@ -1,0 +1,95 @@
+package io.orthant.testkit.simulator;
+
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code testkit/simulate}. */
+@Command(
+        name = "simulate",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Runs simulator seeds.")
+public final class SimulatorCommand implements Callable<Integer> {
+    @Option(names = "--first-seed", description = "The first seed.")
+    private long firstSeed = 1;
+
+    @Option(names = "--seeds", description = "The number of consecutive seeds.")
+    private long seedCount = 1000;
+
+    @Option(names = "--threads", description = "The number of seeds that run at once.")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--max-failures", description = "Stop after this many failed seeds.")
+    private int maxFailureCount = 1;
+
+    @Option(
+            names = "--trace",
+            paramLabel = "SEED",
+            description = "Run one seed and print every message, request and fault.")
+    private @Nullable Long tracedSeed;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "NODES",
+            description = "Report the traffic of one fault-free cluster of this size.")
+    private @Nullable Integer scaleNodeCount;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() {
+        if (scaleNodeCount != null) {
+            new ScaleRun(firstSeed, scaleNodeCount, System.out).run();
+            return 0;
+        }
+        RunStatistics statistics = new RunStatistics();
+        if (tracedSeed != null) {
+            SeedRun run = new SeedRun(tracedSeed, statistics);
+            run.getSimulation().setTracer(System.out::println);
+            run.run();
+            return 0;
+        }
+        long startNanos = System.nanoTime();
+        AtomicLong nextSeed = new AtomicLong(firstSeed);
+        AtomicInteger failureCount = new AtomicInteger();
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            for (int thread = 0; thread < threadCount; thread++) {
+                executor.execute(() -> runSeeds(nextSeed, failureCount, statistics));
+            }
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "%s%d seeds passed and %d failed in %.1f s%n",
+                statistics,
+                statistics.getCount("passed seeds"),
+                failureCount.get(),
+                (System.nanoTime() - startNanos) / 1e9);
+        return failureCount.get() == 0 ? 0 : 1;
+    }
+
+    private void runSeeds(AtomicLong nextSeed, AtomicInteger failureCount, RunStatistics statistics) {
+        while (failureCount.get() < maxFailureCount) {
+            long seed = nextSeed.getAndIncrement();
+            if (seed - firstSeed >= seedCount) {
+                return;
+            }
+            try {
+                new SeedRun(seed, statistics).run();
+                statistics.increment("passed seeds");
+            } catch (RuntimeException | Error e) {
+                failureCount.incrementAndGet();
+                System.out.println("seed " + seed + " failed: " + e.getMessage());
+            }
+        }
+    }
+}

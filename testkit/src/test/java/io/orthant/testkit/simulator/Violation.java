@@ -1,0 +1,29 @@
+package io.orthant.testkit.simulator;
+
+/** A broken promise or invariant. */
+final class Violation extends AssertionError {
+    private static final long serialVersionUID = 1L;
+
+    enum Check {
+        /** A result that the reference model rules out: stale, torn, lost, doubled or resurrected (I2 to I6). */
+        ANSWER,
+        /** An error code that the request must not get. */
+        ERROR_CODE,
+        /** A request that outlives its timeout on a running node. */
+        DEADLINE,
+        /** Overlapping replicas on one node, or ranges that do not tile the ID space (I1). */
+        TILING,
+        /** Two leaders of a range in one term. */
+        ELECTION,
+        /** Replicas that differ at the same log index. */
+        DIVERGENCE,
+        /** A range with a running majority fails, or one without it answers (I7). */
+        ISOLATION,
+        /** The cluster does not recover after the faults end. */
+        LIVENESS
+    }
+
+    Violation(Check check, String detail) {
+        super(check + ": " + detail);
+    }
+}

@@ -1,0 +1,201 @@
+package io.orthant.testkit.simulator;
+
+import io.orthant.raft.Member;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The clients of a run: producers with retries and late duplicates, readers, and an operator who splits and moves. */
+final class Workload {
+    /** Each abandoned write can double the possible states of a cell. */
+    private static final int MAX_ABANDONED_WRITE_COUNT = 2;
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final RunStatistics statistics;
+    private final ModelReader reader;
+    private final List<ModelProducer> producers;
+    private final List<ModelProducer.Request> acknowledgedRequests = new ArrayList<>();
+    private final Runnable acknowledgementListener;
+    private final int maxFillerCount;
+    private final long meanPauseNanos;
+    private final int[] abandonedWriteCounts = new int[Users.PRODUCER_COUNT];
+    private int activeProducerCount;
+    private boolean isStopped;
+
+    Workload(
+            SimulatedCluster cluster,
+            ModelReader reader,
+            List<ModelProducer> producers,
+            int maxFillerCount,
+            RunStatistics statistics,
+            Runnable acknowledgementListener) {
+        this.cluster = cluster;
+        this.reader = reader;
+        this.producers = producers;
+        this.maxFillerCount = maxFillerCount;
+        this.statistics = statistics;
+        this.acknowledgementListener = acknowledgementListener;
+        simulation = cluster.getSimulation();
+        random = simulation.getRandom().split();
+        meanPauseNanos = 100_000_000L << random.nextInt(3);
+    }
+
+    void start() {
+        for (int producer = 0; producer < Users.PRODUCER_COUNT; producer++) {
+            activeProducerCount++;
+            sendNextWrite(producer);
+        }
+        repeatRandomly(meanPauseNanos, () -> sendQuery(random.nextInt(Users.PRODUCER_COUNT)));
+        repeatRandomly(8 * meanPauseNanos, this::sendLateDuplicate);
+        repeatRandomly(100_000_000, cluster::checkReplicas);
+        if (random.nextInt(8) != 0) {
+            repeatRandomly(400_000_000L << random.nextInt(3), this::sendSplit);
+        }
+        if (random.nextInt(8) != 0) {
+            repeatRandomly(200_000_000L << random.nextInt(4), this::sendMove);
+        }
+        if (random.nextBoolean()) {
+            repeatRandomly(500_000_000, this::transferLeadership);
+        }
+    }
+
+    /** Starts no further request; the producers still retry their current ones. */
+    void stop() {
+        isStopped = true;
+    }
+
+    boolean hasPendingWrite() {
+        return activeProducerCount > 0;
+    }
+
+    private void sendNextWrite(int producer) {
+        if (isStopped) {
+            activeProducerCount--;
+            return;
+        }
+        ModelProducer client = producers.get(producer);
+        boolean isAnonymous = producer == 0 && client.allowsAnonymousWrite() && random.nextBoolean();
+        ModelWrite write = isAnonymous
+                ? ModelWrite.drawUpdate(random, producer, maxFillerCount)
+                : ModelWrite.draw(random, producer, maxFillerCount);
+        sendAttempt(producer, client.beginRequest(write, isAnonymous), isAnonymous);
+    }
+
+    private void sendAttempt(int producer, ModelProducer.Request request, boolean isAnonymous) {
+        request.sendAttempt(drawEndpoint(), drawTimeout())
+                .thenAccept(isAcknowledged -> {
+                    statistics.increment(isAcknowledged ? "acknowledged writes" : "failed write attempts");
+                    if (isAcknowledged) {
+                        if (!isAnonymous) {
+                            acknowledgedRequests.add(request);
+                        }
+                        acknowledgementListener.run();
+                        // A stale read is most likely right after an acknowledgement.
+                        if (random.nextBoolean()) {
+                            sendQuery(producer);
+                        }
+                    } else if (!isAnonymous && !abandonsWrite(producer)) {
+                        simulation.schedule(drawDelay(meanPauseNanos / 2), () -> sendAttempt(producer, request, false));
+                        return;
+                    }
+                    simulation.schedule(
+                            random.nextInt(3) == 0 ? 0 : drawDelay(3 * meanPauseNanos), () -> sendNextWrite(producer));
+                })
+                .exceptionally(this::reportFailure);
+    }
+
+    private @Nullable Void reportFailure(Throwable failure) {
+        simulation.reportFailure("the workload failed: " + failure, failure);
+        return null;
+    }
+
+    private boolean abandonsWrite(int producer) {
+        return random.nextInt(8) == 0 && abandonedWriteCounts[producer]++ < MAX_ABANDONED_WRITE_COUNT;
+    }
+
+    private void sendLateDuplicate() {
+        if (!acknowledgedRequests.isEmpty()) {
+            int age = random.nextInt(Math.min(8, acknowledgedRequests.size()));
+            acknowledgedRequests.reversed().get(age).sendLateDuplicate(drawEndpoint(), drawTimeout());
+        }
+    }
+
+    private void sendQuery(int producer) {
+        reader.sendRandomQuery(drawEndpoint(), producer, drawTimeout())
+                .thenAccept(hasResult -> statistics.increment(hasResult ? "checked queries" : "failed queries"));
+    }
+
+    private void sendSplit() {
+        long atId = Users.drawSplitId(random);
+        Duration timeout = drawTimeout();
+        drawEndpoint()
+                .sendRequest(
+                        "split at " + atId, timeout, core -> core.getAdmin().split(atId, timeout), (_, _) -> {});
+    }
+
+    private void sendMove() {
+        RangeDescriptor range = drawRange();
+        if (range == null) {
+            return;
+        }
+        String source = drawVoter(range);
+        String target = cluster.drawNode(random).getNodeId();
+        Duration timeout = drawTimeout();
+        if (!source.equals(target)) {
+            drawEndpoint()
+                    .sendRequest(
+                            "move range " + range.getRangeId() + " from " + source + " to " + target,
+                            timeout,
+                            core -> core.getAdmin().move(range.getRangeId(), source, target, timeout),
+                            (_, error) -> statistics.increment(
+                                    error == null ? "completed moves" : "refused or failed moves"));
+        }
+    }
+
+    private void transferLeadership() {
+        RangeDescriptor range = drawRange();
+        SimulatedNode leader = range == null ? null : cluster.findLeader(range.getRangeId());
+        if (leader != null && leader.isRunning()) {
+            leader.findReplica(range.getRangeId()).transferLeadership(drawVoter(range));
+        }
+    }
+
+    private @Nullable RangeDescriptor drawRange() {
+        List<RangeDescriptor> ranges = List.copyOf(cluster.collectDescriptors().values());
+        return ranges.isEmpty() ? null : ranges.get(random.nextInt(ranges.size()));
+    }
+
+    private String drawVoter(RangeDescriptor range) {
+        List<Member> voters = range.configuration().getVoters();
+        return voters.get(random.nextInt(voters.size())).nodeId();
+    }
+
+    /** Prefers running nodes, so that clients spend little time waiting. */
+    private SimulatedNode drawEndpoint() {
+        SimulatedNode node = cluster.drawNode(random);
+        return node.isRunning() ? node : cluster.drawNode(random);
+    }
+
+    private Duration drawTimeout() {
+        return Duration.ofMillis(random.nextInt(4) == 0 ? 1 + random.nextInt(100) : 500 + random.nextInt(2500));
+    }
+
+    private long drawDelay(long meanNanos) {
+        return random.nextLong(2 * meanNanos);
+    }
+
+    private void repeatRandomly(long meanNanos, Runnable action) {
+        simulation.schedule(drawDelay(meanNanos), () -> {
+            if (!isStopped) {
+                action.run();
+                repeatRandomly(meanNanos, action);
+            }
+        });
+    }
+}
