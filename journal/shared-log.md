@@ -1,0 +1,33 @@
+# One log per node, with checkpoints inside it
+
+## Problem
+
+All groups of a node share one fsync. The log must stay bounded although some ranges are idle, a restart must be quick, and
+a split must be atomic across two groups.
+
+## Decisions
+
+**No manifest files.** A replica's checkpoint is a record in the log: its segment file names, its Raft state and the entries
+after it. The record supersedes all earlier ones of that replica, so the log needs only the files from the oldest latest
+image on. An idle range releases an old file by writing its image again. The order of the log also gives the split its rule
+for free: the right half's image cannot be durable before the parent's commit index.
+
+**The log is never read while the node runs.** Entries since a replica's image stay on the heap, within a budget; a follower
+that is further behind gets a snapshot. The alternative, an index into the log files, would save heap but add a read path.
+
+**A start rewrites the whole state as the first batch of a new file.** After `kill -9` a batch can be visible without being
+durable. Rewriting makes what was read durable, and leaves no torn tail in the middle of the log.
+
+**A torn tail against damage.** Only one batch is ever in flight, so a valid header after an invalid batch proves damage.
+Damage to the very last batch looks like a torn write; the peers' remembered log position reveals it.
+
+**A split does not wait for the disk.** Three designs were considered for the right half's durability:
+
+| Design | Cost |
+|---|---|
+| Write its checkpoint while applying the split | Reads of both halves wait for a file and an fsync |
+| Derive it from the parent's log on every restart | The parent's checkpoints, snapshots and removal all depend on the right half for a long time |
+| Serve reads at once, join Raft after its first checkpoint | Writes to the right half wait for one small file |
+
+The third is used. Until that checkpoint is in the log the parent takes none past the split: otherwise a power loss of all
+nodes at that moment would lose the right half everywhere.

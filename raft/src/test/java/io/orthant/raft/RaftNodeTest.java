@@ -1,0 +1,198 @@
+package io.orthant.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.raft.RaftMessage.Append;
+import io.orthant.raft.RaftMessage.AppendAccepted;
+
+class RaftNodeTest {
+    private final TestGroup group = new TestGroup();
+
+    @Test
+    void acknowledgesOnlyAfterAMajorityHasFsyncedTheCommitIndex() {
+        Leader leader = group.elect(1);
+        group.dropFilter = packet -> packet.message() instanceof Append append && append.entries().isEmpty();
+        long index = group.append(leader);
+        assertThat(group.getNode(1).getCommitIndex()).isEqualTo(index);
+        assertThat(leader.getAcknowledgedIndex()).isLessThan(index);
+
+        group.dropFilter = _ -> false;
+        group.runTicks(2);
+        assertThat(leader.getAcknowledgedIndex()).isEqualTo(index);
+    }
+
+    @Test
+    void commitsWithoutTheLeadersDiskButNotWithOneDiskAlone() {
+        Leader leader = group.elect(1);
+        group.stalledDiskIds.add(1);
+        assertThat(group.append(leader)).isEqualTo(leader.getAcknowledgedIndex());
+
+        group.stalledDiskIds.add(2);
+        assertThat(group.append(leader)).isGreaterThan(group.getNode(1).getCommitIndex());
+    }
+
+    @Test
+    void replicaThatWasCutOffDoesNotDisturbTheLeader() {
+        group.elect(1);
+        group.isolatedIds.add(3);
+        group.runTicks(200);
+        group.isolatedIds.clear();
+        group.runTicks(50);
+        assertThat(group.getLeaderIds()).containsExactly(1);
+        assertThat(group.getNode(3).getTerm()).isEqualTo(1);
+    }
+
+    @Test
+    void leaderWithoutAMajorityStepsDownAndLosesItsUncommittedEntry() {
+        Leader leader = group.elect(1);
+        group.isolatedIds.add(1);
+        long index = group.append(leader);
+        group.runTicks(60);
+        assertThat(group.getLeaderIds()).hasSize(1).doesNotContain(1);
+
+        group.isolatedIds.clear();
+        group.runTicks(4);
+        assertThat(group.getNode(1).getLog().getTerm(index)).isGreaterThan(1);
+    }
+
+    @Test
+    void transfersLeadershipWithoutATimeout() {
+        Leader leader = group.elect(1);
+        leader.transferLeadership(3);
+        group.settle();
+        assertThat(group.getLeaderIds()).containsExactly(3);
+    }
+
+    @Test
+    void fsyncOfReplacedEntriesIsNotBelieved() {
+        Leader leader = group.elect(1);
+        group.stalledDiskIds.add(2);
+        RaftNode follower = group.getNode(2);
+        List<AppendAccepted> responses = new ArrayList<>();
+        group.dropFilter = packet -> packet.message() instanceof AppendAccepted response
+                ? responses.add(response)
+                : packet.recipientId() == 3;
+        long index = group.append(leader);
+        follower.handleMessage(3, createAppend(2, index - 1, List.of()));
+        group.settle();
+        follower.handleMessage(3, createAppend(2, index - 1, List.of(new Entry(2, null, new byte[0]))));
+        group.settle();
+
+        responses.clear();
+        group.finishOneWrite(2);
+        group.finishOneWrite(2);
+        group.settle();
+        assertThat(responses).extracting(AppendAccepted::matchIndex).containsExactly(index - 1);
+    }
+
+    @Test
+    void promotedLearnerVotesBeforeItKnowsOfItsPromotion() {
+        Leader leader = group.elect(1);
+        group.restart(4, List.of(), StateLoss.NONE);
+        Configuration withLearner = TestGroup.THREE_VOTERS.withLearner("n4");
+        leader.append(withLearner, new byte[0]);
+        group.runTicks(2);
+        group.isolatedIds.add(4);
+        leader.append(withLearner.withVoter(withLearner.findMember(4)), new byte[0]);
+        group.settle();
+
+        group.isolatedIds.clear();
+        group.isolatedIds.add(1);
+        assertThat(group.getNode(4).getLog().getLatestConfiguration().hasVoter(4)).isFalse();
+        assertThat(group.elect(2).hasCommittedOwnTerm()).isTrue();
+    }
+
+    @Test
+    void configurationChangeWaitsForTheAcknowledgementOfThePreviousOne() {
+        Leader leader = group.elect(1);
+        group.dropFilter = packet -> packet.message() instanceof Append append && append.entries().isEmpty();
+        long index = leader.append(TestGroup.THREE_VOTERS.withLearner("n4"), new byte[0]);
+        group.settle();
+        assertThat(group.getNode(1).getCommitIndex()).isEqualTo(index);
+        assertThat(leader.canChangeConfiguration()).isFalse();
+    }
+
+    @Test
+    void snapshotOfAnEntryThatTheLogHoldsKeepsTheLaterEntries() {
+        Leader leader = group.elect(1);
+        group.dropFilter = packet -> packet.message() instanceof AppendAccepted;
+        long firstIndex = group.append(leader);
+        long lastIndex = group.append(leader);
+
+        RaftNode follower = group.getNode(2);
+        assertThat(follower.offerSnapshot(1, firstIndex, 1)).isFalse();
+        assertThat(follower.getCommitIndex()).isEqualTo(firstIndex);
+        assertThat(follower.getLog().getLastIndex()).isEqualTo(lastIndex);
+    }
+
+    @Test
+    void oldDiskAndLaggingReplicaDoNotElectALeader() {
+        Leader leader = group.elect(1);
+        List<LogWrite> oldDisk = group.copyDisk(2);
+        group.isolatedIds.add(3);
+        long index = group.append(leader);
+        assertThat(leader.getAcknowledgedIndex()).isEqualTo(index);
+
+        group.restart(2, oldDisk, StateLoss.SUSPECTED);
+        group.isolatedIds.clear();
+        group.isolatedIds.add(1);
+        group.runTicks(200);
+        assertThat(group.getLeaderIds()).isEmpty();
+
+        group.isolatedIds.clear();
+        group.runTicks(60);
+        assertThat(group.getLeaderIds()).containsExactly(1);
+        assertThat(group.getNode(2).isRecovering()).isFalse();
+        assertThat(group.getNode(2).getLog().getTerm(index)).isEqualTo(1);
+    }
+
+    @Test
+    void recoveringReplicaDoesNotGiveAStaleLeaderAMajority() {
+        Leader staleLeader = group.elect(1);
+        List<LogWrite> oldDisk = group.copyDisk(2);
+        group.isolatedIds.add(1);
+        group.append(group.elect(3));
+
+        group.restart(2, oldDisk, StateLoss.CERTAIN);
+        group.isolatedIds.clear();
+        group.isolatedIds.add(3);
+        long index = group.append(staleLeader);
+        group.runTicks(6);
+        assertThat(group.getNode(1).getCommitIndex()).isLessThan(index);
+        assertThat(group.getNode(2).isRecovering()).isTrue();
+    }
+
+    @Test
+    void groupOnCopiedDisksRecoversUnanimously() {
+        long index = group.append(group.elect(1));
+        for (int replicaId = 1; replicaId <= 3; replicaId++) {
+            group.restart(replicaId, group.copyDisk(replicaId), StateLoss.SUSPECTED);
+        }
+        group.runTicks(60);
+        for (int replicaId = 1; replicaId <= 3; replicaId++) {
+            assertThat(group.getNode(replicaId).isRecovering()).isFalse();
+            assertThat(group.getNode(replicaId).getCommitIndex()).isGreaterThan(index);
+        }
+    }
+
+    @Test
+    void twoLostDisksStopTheGroupUntilTheLossIsAccepted() {
+        group.append(group.elect(1));
+        group.restart(1, List.of(), StateLoss.CERTAIN);
+        group.restart(2, List.of(), StateLoss.CERTAIN);
+        group.runTicks(200);
+        assertThat(group.getLeaderIds()).isEmpty();
+
+        group.getNode(1).acceptStateLoss();
+        group.runTicks(60);
+        assertThat(group.getLeaderIds()).containsExactly(3);
+    }
+
+    private static Append createAppend(long term, long previousIndex, List<Entry> entries) {
+        return new Append(term, previousIndex, 1, entries, 0, 0, 0, false, null);
+    }
+}

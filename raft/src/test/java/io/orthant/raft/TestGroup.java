@@ -1,0 +1,124 @@
+package io.orthant.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** A group whose messages, fsyncs and ticks happen only when a test asks for them. */
+final class TestGroup {
+    record Packet(int senderId, int recipientId, RaftMessage message) {}
+
+    static final Configuration THREE_VOTERS = new Configuration(
+            1, List.of(new Member(1, "n1", true), new Member(2, "n2", true), new Member(3, "n3", true)), 4);
+
+    final Set<Integer> isolatedIds = new HashSet<>();
+    final Set<Integer> stalledDiskIds = new HashSet<>();
+    Predicate<Packet> dropFilter = _ -> false;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Integer, RaftNode> nodes = new TreeMap<>();
+    private final Map<Integer, Deque<LogWrite>> pendingWrites = new HashMap<>();
+    private final Map<Integer, List<LogWrite>> disks = new HashMap<>();
+    private final Deque<Packet> network = new ArrayDeque<>();
+
+    TestGroup() {
+        for (int replicaId = 1; replicaId <= 3; replicaId++) {
+            restart(replicaId, List.of(), StateLoss.NONE);
+        }
+    }
+
+    RaftNode getNode(int replicaId) {
+        return nodes.get(replicaId);
+    }
+
+    List<LogWrite> copyDisk(int replicaId) {
+        return List.copyOf(disks.get(replicaId));
+    }
+
+    void restart(int replicaId, List<LogWrite> disk, StateLoss evidence) {
+        RaftLog log = new RaftLog(0, 0, THREE_VOTERS);
+        disk.forEach(write -> log.replaceSuffix(write.firstIndex(), write.entries()));
+        HardState state = disk.isEmpty()
+                ? HardState.createInitial(0, 0, StateLoss.NONE)
+                : disk.getLast().hardState();
+        RaftNode node = new RaftNode(
+                replicaId,
+                log,
+                state,
+                random,
+                (recipientId, message) -> network.add(new Packet(replicaId, recipientId, message)));
+        if (evidence != StateLoss.NONE) {
+            node.beginRecovery(evidence);
+        }
+        nodes.put(replicaId, node);
+        disks.put(replicaId, new ArrayList<>(disk));
+        pendingWrites.put(replicaId, new ArrayDeque<>());
+    }
+
+    Leader elect(int replicaId) {
+        nodes.values().forEach(RaftNode::suspectLeader);
+        getNode(replicaId).campaign();
+        settle();
+        return Objects.requireNonNull(getNode(replicaId).getLeaderRole());
+    }
+
+    long append(Leader leader) {
+        long index = leader.append(null, new byte[] {1});
+        settle();
+        return index;
+    }
+
+    List<Integer> getLeaderIds() {
+        return nodes.values().stream()
+                .filter(node -> node.getLeaderRole() != null)
+                .map(RaftNode::getReplicaId)
+                .toList();
+    }
+
+    void runTicks(int tickCount) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            nodes.values().forEach(RaftNode::tick);
+            settle();
+        }
+    }
+
+    void finishOneWrite(int replicaId) {
+        disks.get(replicaId).add(pendingWrites.get(replicaId).remove());
+        getNode(replicaId).finishWrite();
+    }
+
+    void settle() {
+        for (boolean isBusy = true; isBusy; ) {
+            isBusy = false;
+            for (RaftNode node : nodes.values()) {
+                int replicaId = node.getReplicaId();
+                node.flush();
+                Optional.ofNullable(node.beginWrite()).ifPresent(pendingWrites.get(replicaId)::add);
+                while (!stalledDiskIds.contains(replicaId) && !pendingWrites.get(replicaId).isEmpty()) {
+                    finishOneWrite(replicaId);
+                    isBusy = true;
+                }
+            }
+            while (!network.isEmpty()) {
+                Packet packet = network.remove();
+                isBusy = true;
+                if (nodes.containsKey(packet.recipientId())
+                        && !isolatedIds.contains(packet.senderId())
+                        && !isolatedIds.contains(packet.recipientId())
+                        && !dropFilter.test(packet)) {
+                    getNode(packet.recipientId()).handleMessage(packet.senderId(), packet.message());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package io.orthant.server.replica;
+
+import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import java.util.List;
+import java.util.Map;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.server.codec.RecordCodec;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import io.orthant.bitmap.ids.UpdateBatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.server.simulated.SimulatedDisk;
+import io.orthant.server.simulated.SimulatedMachine;
+import io.orthant.server.simulated.SimulatedProcess;
+import io.orthant.server.simulated.Simulation;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Drives replicas directly, without coordinators or placement. */
+class ReplicaHostTest {
+    private static final RecordCodec CODEC = new RecordCodec(ReplicaMessages.TYPES);
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final long CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
+    private static final Plan PLAN = Plan.compile(ExpressionParser.parse("a"));
+
+    private final Simulation simulation = new Simulation(7, CODEC);
+    private final Map<String, SimulatedMachine> machines = new TreeMap<>();
+    private final Map<String, ReplicaHost> hosts = new TreeMap<>();
+    private long sequence;
+
+    @BeforeEach
+    void foundCluster() {
+        for (String nodeId : List.of("n1", "n2", "n3", "n4")) {
+            machines.put(nodeId, simulation.addMachine(nodeId));
+            startNode(nodeId);
+        }
+        hosts.get("n1").foundCluster(() -> {});
+        changeMembers(0, "n1", "n2", "n3");
+    }
+
+    @Test
+    void keepsAcknowledgedWritesThroughAPowerLossOfAllNodes() {
+        addUsers(0, 200);
+        split(1);
+        addUsers(1, 50);
+        List.copyOf(hosts.keySet()).forEach(this::stopNode);
+        machines.keySet().forEach(this::startNode);
+        awaitCount(0, 200, "n1", "n2", "n3");
+        awaitCount(1, 50, "n1", "n2", "n3");
+    }
+
+    @Test
+    void bothHalvesOfASplitRememberTheProducer() {
+        Write add = createWrite(IdInterval.ALL, 5, UpdateBatch.Kind.ADD, CHUNK_SIZE);
+        assertThat(propose(0, add)).isEqualTo(Outcome.DONE);
+        split(1);
+        assertThat(propose(0, add)).isEqualTo(Outcome.WRONG_RANGE);
+
+        IdInterval right = new IdInterval(CHUNK_SIZE, Long.MAX_VALUE);
+        assertThat(propose(1, createWrite(right, 5, UpdateBatch.Kind.REMOVE, CHUNK_SIZE))).isEqualTo(Outcome.DONE);
+        assertThat(propose(1, createWrite(right, 4, UpdateBatch.Kind.REMOVE, CHUNK_SIZE)))
+                .isEqualTo(Outcome.STALE_SEQUENCE);
+        awaitCount(1, 1, "n1", "n2", "n3");
+    }
+
+    @Test
+    void movesTheLeadersReplicaAndDeletesItsFiles() {
+        addUsers(0, 100);
+        changeMembers(0, "n2", "n3", "n4");
+        awaitCount(0, 100, "n2", "n3", "n4");
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(hosts.get("n1").findReplica(0)).isNull();
+        assertThat(machines.get("n1").getDisk().listFiles()).noneMatch(name -> name.startsWith("segment-0-"));
+    }
+
+    @Test
+    void replicaThatMissedASplitAndTheLogCompletesAMajority() {
+        stopNode("n3");
+        simulation.runFor(Duration.ofSeconds(2));
+        split(1);
+        addUsers(0, 3000);
+        addUsers(1, 10);
+        stopNode("n2");
+        simulation.runFor(Duration.ofSeconds(3));
+        startNode("n3");
+        assertThat(addUser(1, CHUNK_SIZE + 10)).isEqualTo(Outcome.DONE);
+        awaitCount(0, 3000, "n1", "n3");
+        awaitCount(1, 11, "n1", "n3");
+    }
+
+    @Test
+    void logStaysBoundedBesideAnIdleRange() {
+        split(1);
+        addUsers(0, 4000);
+        assertThat(machines.get("n1").getDisk().listFiles())
+                .filteredOn(name -> name.startsWith("wal-"))
+                .hasSizeLessThanOrEqualTo(6)
+                .doesNotContain("wal-000000000001");
+    }
+
+    @Test
+    void rebuildsAnEmptyDisk() {
+        addUsers(0, 100);
+        stopNode("n1");
+        machines.get("n1").getDisk().deleteAllFiles();
+        startNode("n1");
+        awaitCount(0, 100, "n1", "n2", "n3");
+    }
+
+    @Test
+    void peersRevealAnOldDiskThatKeptItsFileIdentity() {
+        SimulatedDisk.Image oldDisk = machines.get("n2").getDisk().copyImage();
+        addUsers(0, 20);
+        stopNode("n2");
+        stopNode("n3");
+        machines.get("n2").getDisk().restoreImage(oldDisk, true);
+        startNode("n2");
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
+
+        startNode("n3");
+        awaitCount(0, 20, "n1", "n2", "n3");
+    }
+
+    @Test
+    void rebuildsAReplicaWithADamagedFile() {
+        addUsers(0, 1000);
+        stopNode("n2");
+        SimulatedDisk disk = machines.get("n2").getDisk();
+        disk.listFiles().stream().filter(name -> name.startsWith("segment-")).forEach(disk::flipBit);
+        startNode("n2");
+        awaitCount(0, 1000, "n2");
+        assertThat(disk.listFiles()).anyMatch(name -> name.startsWith("quarantine-segment-"));
+    }
+
+    @Test
+    void comparisonRepairsAReplicaWhoseContentDiffers() {
+        addUsers(0, 10);
+        UpdateBatch divergence = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "a", IdSet.of(999))
+                .build();
+        hosts.get("n3").findReplica(0).getApplier().runExclusively(state -> state.getStore().apply(divergence));
+        awaitCount(0, 11, "n3");
+        awaitCount(0, 10, "n1", "n2", "n3");
+    }
+
+    private void startNode(String nodeId) {
+        SimulatedProcess process = machines.get(nodeId).startProcess(512 << 10, new SimpleMeterRegistry());
+        ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), false);
+        hosts.put(nodeId, host);
+        host.start();
+    }
+
+    private void stopNode(String nodeId) {
+        machines.get(nodeId).cutPower();
+        hosts.remove(nodeId);
+    }
+
+    private Outcome callLeader(long rangeId, BiConsumer<LocalReplica, Consumer<Outcome>> call) {
+        for (int attempt = 0; attempt < 400; attempt++) {
+            for (ReplicaHost host : hosts.values()) {
+                LocalReplica replica = host.findReplica(rangeId);
+                if (replica != null && replica.isLeader()) {
+                    CompletableFuture<Outcome> result = new CompletableFuture<>();
+                    call.accept(replica, result::complete);
+                    Outcome outcome = simulation.awaitResult(result);
+                    if (outcome != Outcome.BUSY && outcome != Outcome.NOT_LEADER && outcome != Outcome.UNKNOWN) {
+                        return outcome;
+                    }
+                }
+            }
+            simulation.runFor(Duration.ofMillis(50));
+        }
+        throw new AssertionError("no leader of range " + rangeId + " accepted the call");
+    }
+
+    private void changeMembers(long rangeId, String... nodeIds) {
+        assertThat(callLeader(rangeId, (leader, callback) -> leader.changeMembers(Set.of(nodeIds), callback)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    private void split(long chunkIndex) {
+        assertThat(callLeader(0, (leader, callback) -> leader.proposeSplit(chunkIndex * CHUNK_SIZE, callback)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    private static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long userId) {
+        byte[] batch = new UpdateBatch.Builder().append(kind, "a", IdSet.of(userId)).build().getBytes();
+        return new Write(interval, "producer", sequence, new Operation.Update(batch));
+    }
+
+    private Outcome propose(long rangeId, Write write) {
+        return callLeader(rangeId, (leader, callback) -> leader.proposeWrite(write, (outcome, _) -> callback.accept(outcome)));
+    }
+
+    private Outcome addUser(long rangeId, long userId) {
+        sequence++;
+        return callLeader(
+                rangeId,
+                (leader, callback) -> leader.proposeWrite(
+                        createWrite(leader.getDescriptor().interval(), sequence, UpdateBatch.Kind.ADD, userId),
+                        (outcome, _) -> callback.accept(outcome)));
+    }
+
+    private void addUsers(long rangeId, int userCount) {
+        for (int offset = 0; offset < userCount; offset++) {
+            assertThat(addUser(rangeId, rangeId * CHUNK_SIZE + offset)).isEqualTo(Outcome.DONE);
+        }
+    }
+
+    private void awaitCount(long rangeId, long expectedCount, String... nodeIds) {
+        for (String nodeId : nodeIds) {
+            simulation.waitUntil(
+                    () -> {
+                        LocalReplica replica = hosts.get(nodeId).findReplica(rangeId);
+                        return replica != null
+                                && replica.attest() != null
+                                && Evaluator.getForCurrentThread().count(PLAN, replica.getView().data(), IdInterval.ALL)
+                                        == expectedCount;
+                    },
+                    TIMEOUT);
+        }
+    }
+}
