@@ -34,6 +34,7 @@ import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.MemoryBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.security.TokenRegistry;
@@ -90,7 +91,7 @@ public final class HttpServer implements AutoCloseable {
                 new AccessControl(tokens, security.isEnabled(), options.bindAddress()),
                 new RequestRecorder(new AuditLog(options.auditLogPath()), metrics, options.slowQueryThreshold()),
                 budget,
-                environment.workers());
+                task -> environment.workers().execute(Workers.Priority.WRITE, task));
         return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
     }
 

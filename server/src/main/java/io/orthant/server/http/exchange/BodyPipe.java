@@ -54,6 +54,9 @@ final class BodyPipe extends InputStream {
 
     @Override
     public synchronized int read(byte[] target, int offset, int length) throws IOException {
+        if (length == 0) {
+            return 0;
+        }
         while (blocks.isEmpty() && !isComplete && failure == null) {
             try {
                 wait();

@@ -9,7 +9,6 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.http.parameter.Parameters;
-import io.orthant.server.runtime.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -34,12 +33,13 @@ public final class Dispatcher {
     private final Executor streamingExecutor =
             task -> Thread.ofPlatform().name("http-import").daemon().start(task);
 
+    /** {@code parsingExecutor} parses the large bodies of inline endpoints. */
     public Dispatcher(
             List<Endpoint> endpoints,
             AccessControl accessControl,
             RequestRecorder recorder,
             MemoryBudget budget,
-            Workers workers) {
+            Executor parsingExecutor) {
         for (Endpoint endpoint : endpoints) {
             endpointsByPath
                     .computeIfAbsent(endpoint.path(), _ -> new TreeMap<>())
@@ -48,7 +48,7 @@ public final class Dispatcher {
         this.accessControl = accessControl;
         this.recorder = recorder;
         this.budget = budget;
-        this.parsingExecutor = task -> workers.execute(Workers.Priority.WRITE, task);
+        this.parsingExecutor = parsingExecutor;
     }
 
     Request createRequest(HttpRequest head, Channel channel) {

@@ -1,0 +1,40 @@
+package io.orthant.bitmap.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TagNamesTest {
+    @Test
+    void measuresLengthAfterNormalization() {
+        assertThat(TagNames.normalize("e\u0301".repeat(128))).isEqualTo("\u00e9".repeat(128));
+        assertThat(TagNames.normalize("a".repeat(256))).hasSize(256);
+    }
+
+    @Test
+    void refusesInvalidNames() {
+        for (String name : List.of("", " a", "a\u00a0", "a\nb", "a\uD83D", "a".repeat(257), "\u00e9".repeat(129))) {
+            assertThatIllegalArgumentException().as(name).isThrownBy(() -> TagNames.normalize(name));
+        }
+    }
+
+    @Test
+    void ordersLikeUtf8Bytes() {
+        List<String> names = List.of("a", "ab", "b", "\uFF21", "😀", "😀a", "😁");
+        assertThat(names.reversed().stream().sorted(TagNames.ORDER)).containsExactlyElementsOf(names);
+        assertThat(names.stream()
+                        .map(name -> name.getBytes(StandardCharsets.UTF_8))
+                        .toList())
+                .isSortedAccordingTo(Arrays::compareUnsigned);
+    }
+
+    @Test
+    void describesTextOnOneShortLine() {
+        assertThat(TagNames.describe("a\nb")).isEqualTo("\"a\\u000Ab\"");
+        assertThat(TagNames.describe("x".repeat(1000))).hasSizeLessThan(70).endsWith("...\"");
+    }
+}

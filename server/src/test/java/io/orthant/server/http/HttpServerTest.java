@@ -1,0 +1,309 @@
+package io.orthant.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.ExportStream;
+import io.orthant.server.http.exchange.AccessControl;
+import io.orthant.server.http.exchange.Dispatcher;
+import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.Endpoint.Execution;
+import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.MemoryBudget;
+import io.orthant.server.http.exchange.RequestRecorder;
+import io.orthant.server.http.exchange.Response;
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.security.AuditLog;
+import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.security.Role;
+import io.orthant.server.security.SecurityOptions;
+import io.orthant.server.security.TokenRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Connection handling, on real sockets with handlers that the test controls. */
+@Timeout(60)
+class HttpServerTest {
+    private static final int BUDGET_BYTES = 2 << 20;
+    private static final int BLOCK_BYTES = 1 << 20;
+    private static final String CLOSE = "Connection: close\r\n";
+
+    private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+    private final CompletableFuture<Object> pendingResult = new CompletableFuture<>();
+    private final CompletableFuture<InputStream> uploadBody = new CompletableFuture<>();
+    private final FakeStream stream = new FakeStream();
+    private HttpServer server;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        List<Endpoint> endpoints = List.of(
+                createEndpoint(
+                        "/echo",
+                        Input.JSON,
+                        request -> CompletableFuture.completedFuture(
+                                request.getParameters().summarize())),
+                createEndpoint("/pending", Input.JSON, request -> request.cancelOnDisconnect(pendingResult)),
+                createEndpoint("/upload", Input.STREAM, request -> {
+                    uploadBody.complete(request.getBodyStream());
+                    return pendingResult;
+                }),
+                Endpoint.ofApi(
+                        "/download",
+                        Role.EXPORT,
+                        Input.JSON,
+                        List.of(),
+                        Execution.AUDITED,
+                        _ -> CompletableFuture.completedFuture(new Response.Streamed("text/plain", Map.of(), stream))));
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        MeterRegistry metrics = new SimpleMeterRegistry();
+        TokenRegistry tokens = new TokenRegistry(NodeSecurity.load(SecurityOptions.LOOPBACK_ONLY), null, null);
+        RequestRecorder recorder =
+                new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));
+        Dispatcher dispatcher =
+                new Dispatcher(endpoints, new AccessControl(tokens, false, address), recorder, budget, Runnable::run);
+        server = HttpServer.listen(address, null, dispatcher, metrics);
+    }
+
+    @AfterEach
+    void checkThatMemoryIsReleased() {
+        pendingResult.complete(null);
+        waitUntil(() -> budget.getReservedBytes() == 0);
+        server.close();
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        String requests = formatPost("/pending", "", "")
+                + formatPost("/missing", "", "{}")
+                + formatPost("/echo", "", "{\"tag\":\"second\"}").repeat(1000)
+                + formatPost("/echo", CLOSE, "{\"tag\":\"last\"}");
+        try (Socket socket = sendText(requests)) {
+            waitUntil(() -> pendingResult.getNumberOfDependents() > 0);
+            pendingResult.complete(Map.of("tag", "first"));
+            String responses = readAll(socket);
+            assertThat(responses).containsSubsequence("first", "404 Not Found", "second", "last");
+            assertThat(responses.split("200 OK", -1)).hasSize(1003);
+        }
+    }
+
+    @Test
+    void cancelsQueryWhenClientDisconnects() throws IOException {
+        try (Socket _ = sendText(formatPost("/pending", "", "{}"))) {
+            waitUntil(() -> pendingResult.getNumberOfDependents() > 0);
+            assertThat(pendingResult).isNotDone();
+        }
+        waitUntil(pendingResult::isCancelled);
+    }
+
+    @Test
+    void refusesLargeBodyButNotSmallOneWhenBudgetIsUsed() throws IOException {
+        String largeBody = " ".repeat(BUDGET_BYTES + 1);
+        try (Socket _ = sendText(formatPost("/pending", "", largeBody))) {
+            waitUntil(() -> pendingResult.getNumberOfDependents() > 0);
+            assertThat(exchange(formatPost("/echo", "", largeBody) + formatPost("/echo", CLOSE, "{}")))
+                    .containsSubsequence("HTTP/1.1 429", "retry-after: 1", "overloaded", "HTTP/1.1 200");
+        }
+        waitUntil(() -> budget.getReservedBytes() == 0);
+        assertThat(exchange(formatPost("/echo", CLOSE, largeBody))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void refusesBodyPastLimitWithOrWithoutLength() throws IOException {
+        assertThat(exchange("POST /v1/echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
+                .startsWith("HTTP/1.1 413")
+                .contains("8 MiB");
+        String chunk = "100000\r\n" + " ".repeat(1 << 20) + "\r\n";
+        assertThat(exchange(formatChunkedHead("/echo") + chunk.repeat(9) + "0\r\n\r\n"))
+                .startsWith("HTTP/1.1 413");
+        assertThat(exchange(formatChunkedHead("/echo") + chunk.repeat(8) + "0\r\n\r\n"))
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void reportsProtocolErrorsAsProblems() throws IOException {
+        assertThat(exchange(formatPost("/echo", CLOSE + "Expect: 100-continue\r\n", "{}")))
+                .containsSubsequence("HTTP/1.1 100", "HTTP/1.1 200");
+        assertThat(exchange("GET /v1/echo HTTP/1.0\r\n\r\n")).contains("HTTP/1.1 405", "allow: POST");
+        assertThat(exchange("GET /a b HTTP/1.1\r\n\r\n")).contains("HTTP/1.1 400", "application/problem+json");
+        assertThat(exchange(formatChunkedHead("/echo") + "zz\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(exchange(formatPost("/echo?tag=a", CLOSE, ""))).contains("in the JSON body");
+        for (String tag : List.of("%e9", "%zz", "\u00e9")) {
+            assertThat(exchange(formatPost("/upload?tag=" + tag, CLOSE, ""))).contains("percent-encoded UTF-8");
+        }
+    }
+
+    @Test
+    void refusesOtherOriginsAndHostNames() throws IOException {
+        for (String headers : List.of(
+                "Host: 127.0.0.1:1\r\nOrigin: http://127.0.0.1:2\r\n",
+                "Host: 127.0.0.1:1\r\nOrigin: null\r\n",
+                "Host: 127.0.0.1:1\r\nSec-Fetch-Site: cross-site\r\n",
+                "Host: page.invalid:1\r\nOrigin: http://page.invalid:1\r\n")) {
+            assertThat(exchange(formatPost("/echo", CLOSE + headers, "")))
+                    .as(headers)
+                    .startsWith("HTTP/1.1 403");
+        }
+        for (String headers : List.of("Host: localhost:1\r\nOrigin: http://localhost:1\r\n", "Host: [::1]:1\r\n")) {
+            assertThat(exchange(formatPost("/echo", CLOSE + headers, "")))
+                    .as(headers)
+                    .startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void pausesUploadUntilItIsRead() throws Exception {
+        int blockCount = 128;
+        AtomicInteger sentBlockCount = new AtomicInteger();
+        String head = "POST /v1/upload HTTP/1.1\r\nContent-Length: " + blockCount * BLOCK_BYTES + "\r\n\r\n";
+        try (Socket socket = sendText(head);
+                ExecutorService sender = Executors.newSingleThreadExecutor()) {
+            sender.submit(() -> {
+                for (; sentBlockCount.get() < blockCount; sentBlockCount.incrementAndGet()) {
+                    socket.getOutputStream().write(new byte[BLOCK_BYTES]);
+                }
+                return null;
+            });
+            int stalledBlockCount = waitUntilConstant(sentBlockCount);
+            assertThat(uploadBody.get().transferTo(OutputStream.nullOutputStream()))
+                    .isEqualTo((long) blockCount * BLOCK_BYTES);
+            assertThat(stalledBlockCount).isLessThan(blockCount / 2);
+        }
+    }
+
+    @Test
+    void truncatedUploadNeverLooksComplete() throws Exception {
+        try (Socket _ = sendText(formatChunkedHead("/upload") + "2\r\n1\n\r\n")) {
+            assertThat(uploadBody.get().readNBytes(2)).asString().isEqualTo("1\n");
+        }
+        assertThatIOException().isThrownBy(uploadBody.get()::read);
+    }
+
+    @Test
+    void pausesDownloadAndClosesItOnDisconnect() throws IOException {
+        try (Socket _ = sendText(formatPost("/download", "", ""))) {
+            assertThat(waitUntilConstant(stream.readBlockCount)).isLessThan(64);
+        }
+        waitUntil(stream.isClosed::get);
+    }
+
+    @Test
+    void failedDownloadEndsWithoutLastChunk() throws IOException {
+        stream.failingBlockIndex = 2;
+        assertThat(exchange(formatPost("/download", "", "")))
+                .startsWith("HTTP/1.1 200")
+                .doesNotEndWith("0\r\n\r\n");
+        assertThat(directory.resolve("audit.log")).content().containsSubsequence("started", "range_unavailable");
+    }
+
+    @Test
+    void downloadThatFailsAtOnceGetsStatusCode() throws IOException {
+        stream.failingBlockIndex = 0;
+        assertThat(exchange(formatPost("/download", CLOSE, ""))).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void refusesAuditedRequestIfLogCannotBeWritten() throws IOException {
+        Files.createDirectory(directory.resolve("audit.log"));
+        assertThat(exchange(formatPost("/download", CLOSE, ""))).contains("HTTP/1.1 500", "audit log");
+        assertThat(stream.readBlockCount).hasValue(0);
+    }
+
+    private static Endpoint createEndpoint(String path, Input input, Endpoint.Handler handler) {
+        return Endpoint.ofApi(path, Role.COUNT, input, List.of(Fields.TAG), Execution.INLINE, handler);
+    }
+
+    private static String formatPost(String path, String headers, String body) {
+        return "POST /v1" + path + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private static String formatChunkedHead(String path) {
+        return "POST /v1" + path + " HTTP/1.1\r\n" + CLOSE + "Transfer-Encoding: chunked\r\n\r\n";
+    }
+
+    private Socket sendText(String text) throws IOException {
+        Socket socket =
+                new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    private String exchange(String requests) throws IOException {
+        try (Socket socket = sendText(requests)) {
+            return readAll(socket);
+        }
+    }
+
+    private static String readAll(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    private static int waitUntilConstant(AtomicInteger counter) {
+        waitUntil(() -> {
+            int before = counter.get();
+            LockSupport.parkNanos(200_000_000);
+            return before > 0 && counter.get() == before;
+        });
+        return counter.get();
+    }
+
+    private static final class FakeStream implements ExportStream {
+        final AtomicInteger readBlockCount = new AtomicInteger();
+        final AtomicBoolean isClosed = new AtomicBoolean();
+        volatile int failingBlockIndex = -1;
+
+        @Override
+        public List<String> getUnverifiedTags() {
+            return List.of();
+        }
+
+        @Override
+        public CompletableFuture<ByteBuffer> readBlock() {
+            return readBlockCount.getAndIncrement() == failingBlockIndex
+                    ? CompletableFuture.failedFuture(new OrthantException(ErrorCode.RANGE_UNAVAILABLE, "injected"))
+                    : CompletableFuture.completedFuture(ByteBuffer.allocate(BLOCK_BYTES));
+        }
+
+        @Override
+        public void close() {
+            isClosed.set(true);
+        }
+    }
+}
