@@ -1,45 +1,215 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagCursor;
+import io.orthant.bitmap.storage.TagKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
+/**
+ * Evaluates plans on versions of ranges. For one thread at a time. Unknown tags read as empty, and each interval is
+ * clipped to the version's.
+ */
 public final class Evaluator {
-    /** Returns the calling thread's evaluator. */
+    /** The plans of one shared pass. More would share more, but their bitsets would no longer fit the L2 cache. */
+    private static final int MAX_SHARED_PLANS = Integer.getInteger("tune.shared", 32);
+
+    /** The estimated nanoseconds after which a page of a breakdown ends, so that counts can run in between. */
+    private static final long MAX_PAGE_COST = 3_000_000;
+
+    /** An audience keeps this many chunks as bitsets (2 MiB), and further ones only where a list would be longer. */
+    private static final int MAX_AUDIENCE_BITSETS = 256;
+
+    private static final ThreadLocal<Evaluator> EVALUATORS = ThreadLocal.withInitial(Evaluator::new);
+
+    private final Workspace workspace = new Workspace();
+    private final long[] words = new long[Bitsets.WORDS];
+
     public static Evaluator getForCurrentThread() {
-        throw new UnsupportedOperationException();
+        return EVALUATORS.get();
     }
 
+    /**
+     * Evaluates queries on synthetic data for a second or two, so that the JIT has compiled every path before the first
+     * real query. Until it has, the Vector API runs about a hundred times slower.
+     */
     public static void warmUp() {
-        throw new UnsupportedOperationException();
+        WarmUp.run();
     }
 
     public long count(Plan plan, RangeVersion version, IdInterval interval) {
-        throw new UnsupportedOperationException();
+        try (workspace) {
+            long count = 0;
+            for (ChunkScan scan = new ChunkScan(workspace, plan, version, interval); scan.hasChunk(); ) {
+                count += scan.evaluateChunk(0);
+            }
+            return count;
+        }
     }
 
+    /** Counts many plans chunk by chunk, so that a bitset which several of them read comes from memory once. */
     public long[] countAll(List<Plan> plans, RangeVersion version, IdInterval interval) {
-        throw new UnsupportedOperationException();
+        long[] counts = new long[plans.size()];
+        for (int from = 0, to; from < counts.length; from = to) {
+            // A pattern may need a cursor for every tag, so at most one such plan is open at a time.
+            to = from + 1;
+            while (to < Math.min(counts.length, from + MAX_SHARED_PLANS)
+                    && !plans.get(to).hasPatterns()) {
+                to++;
+            }
+            try (workspace) {
+                ChunkScan[] scans = openScans(plans.subList(from, to), version, interval);
+                for (long chunk = findNextChunk(scans); chunk != TagCursor.NO_CHUNK; chunk = findNextChunk(scans)) {
+                    for (int index = 0; index < scans.length; index++) {
+                        if (scans[index].getChunkIndex() == chunk) {
+                            counts[from + index] += scans[index].evaluateChunk(0);
+                        }
+                    }
+                }
+            }
+        }
+        return counts;
     }
 
+    /** Returns the symmetric matrix of the cardinalities of all pairwise intersections. */
     public long[][] countOverlaps(List<Plan> plans, RangeVersion version, IdInterval interval) {
-        throw new UnsupportedOperationException();
+        long[][] counts = new long[plans.size()][plans.size()];
+        try (workspace) {
+            ChunkScan[] scans = openScans(plans, version, interval);
+            long[] results = new long[scans.length];
+            Arrays.setAll(results, _ -> workspace.scratch.push());
+            int[] cardinalities = new int[scans.length];
+            for (long chunk = findNextChunk(scans); chunk != TagCursor.NO_CHUNK; chunk = findNextChunk(scans)) {
+                for (int row = 0; row < scans.length; row++) {
+                    cardinalities[row] =
+                            scans[row].getChunkIndex() == chunk ? scans[row].evaluateChunk(results[row]) : 0;
+                    counts[row][row] += cardinalities[row];
+                    for (int column = 0; column < row && cardinalities[row] > 0; column++) {
+                        if (cardinalities[column] > 0) {
+                            counts[row][column] += Bitsets.countIntersection(results[row], results[column]);
+                            counts[column][row] = counts[row][column];
+                        }
+                    }
+                }
+            }
+        }
+        return counts;
     }
 
+    /** Evaluates a plan once, for any number of later calls to {@code countTags}. */
     public Audience materialize(Plan plan, RangeVersion version, IdInterval interval) {
-        throw new UnsupportedOperationException();
+        LongStream.Builder chunkIndexes = LongStream.builder();
+        List<Audience.Chunk> chunks = new ArrayList<>();
+        long total = 0;
+        try (workspace) {
+            long result = workspace.scratch.push();
+            for (ChunkScan scan = new ChunkScan(workspace, plan, version, interval); scan.hasChunk(); ) {
+                long chunkIndex = scan.getChunkIndex();
+                int cardinality = scan.evaluateChunk(result);
+                if (cardinality == 0) {
+                    continue;
+                }
+                boolean isBitset = chunks.size() < MAX_AUDIENCE_BITSETS || cardinality > ValueLists.MAX_COUNT;
+                Audience.Chunk chunk = new Audience.Chunk(
+                        new long[isBitset ? Bitsets.WORDS : 0], new char[isBitset ? 0 : cardinality]);
+                if (isBitset) {
+                    Memory.read(result, chunk.words());
+                } else {
+                    Bitsets.copyValues(result, chunk.values(), 0);
+                }
+                chunkIndexes.add(chunkIndex);
+                chunks.add(chunk);
+                total += cardinality;
+            }
+        }
+        return new Audience(version, chunkIndexes.build().toArray(), chunks, total);
     }
 
+    /** Returns for each of {@code tags} how many of its members are in the audience. */
     public long[] countTags(Audience audience, List<String> tags) {
-        throw new UnsupportedOperationException();
+        try (workspace) {
+            Breakdown breakdown = new Breakdown(audience, workspace);
+            return tags.stream().map(TagKey::of).mapToLong(breakdown::countTag).toArray();
+        }
     }
 
+    /**
+     * Counts the audience in the tags with {@code prefix}, from {@code fromTag} on (inclusive; null for the first). The
+     * page ends after {@code limit} tags or a few milliseconds of work.
+     */
     public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit) {
-        throw new UnsupportedOperationException();
+        List<String> tags = new ArrayList<>();
+        LongStream.Builder counts = LongStream.builder();
+        Iterator<TagKey> keys = audience.version.streamTags(prefix, fromTag).iterator();
+        try (workspace) {
+            Breakdown breakdown = new Breakdown(audience, workspace);
+            while (tags.size() < limit && breakdown.getCost() < MAX_PAGE_COST && keys.hasNext()) {
+                TagKey key = keys.next();
+                tags.add(key.toString());
+                counts.add(breakdown.countTag(key));
+            }
+        }
+        return new TagCounts(
+                tags, counts.build().toArray(), keys.hasNext() ? keys.next().toString() : null);
     }
 
+    /** Returns the first selected IDs: at most {@code maxIds}, and no further chunk once they take {@code maxBytes}. */
     public Selection select(Plan plan, RangeVersion version, IdInterval interval, long maxIds, int maxBytes) {
-        throw new UnsupportedOperationException();
+        IdSet.Builder ids = new IdSet.Builder();
+        try (workspace) {
+            long result = workspace.scratch.push();
+            for (ChunkScan scan = new ChunkScan(workspace, plan, version, interval); scan.hasChunk(); ) {
+                long chunkIndex = scan.getChunkIndex();
+                int cardinality = scan.evaluateChunk(result);
+                if (cardinality == 0) {
+                    continue;
+                }
+                Memory.read(result, words);
+                boolean isFull = ids.getCardinality() > 0 && ids.getByteCount() >= maxBytes;
+                long allowedCount = isFull ? 0 : maxIds - ids.getCardinality();
+                if (cardinality > allowedCount) {
+                    long nextId = (chunkIndex << IdInterval.CHUNK_BITS) + truncate(words, (int) allowedCount);
+                    return new Selection(ids.addChunk(chunkIndex, words).build(), nextId);
+                }
+                ids.addChunk(chunkIndex, words);
+            }
+        }
+        return new Selection(ids.build(), null);
+    }
+
+    /** Keeps the lowest {@code keptCount} bits of {@code words}, which has more, and returns the first cleared value. */
+    private static int truncate(long[] words, int keptCount) {
+        int index = 0;
+        int remaining = keptCount;
+        for (; Long.bitCount(words[index]) <= remaining; index++) {
+            remaining -= Long.bitCount(words[index]);
+        }
+        long cleared = Long.expand(-1L << remaining, words[index]);
+        words[index] ^= cleared;
+        Arrays.fill(words, index + 1, words.length, 0);
+        return index * Long.SIZE + Long.numberOfTrailingZeros(cleared);
+    }
+
+    private ChunkScan[] openScans(List<Plan> plans, RangeVersion version, IdInterval interval) {
+        ChunkScan[] scans = new ChunkScan[plans.size()];
+        Arrays.setAll(scans, index -> new ChunkScan(workspace, plans.get(index), version, interval));
+        return scans;
+    }
+
+    private static long findNextChunk(ChunkScan[] scans) {
+        long next = TagCursor.NO_CHUNK;
+        for (ChunkScan scan : scans) {
+            next = Math.min(next, scan.getChunkIndex());
+        }
+        return next;
     }
 }

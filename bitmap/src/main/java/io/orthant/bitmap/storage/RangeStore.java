@@ -1,59 +1,218 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.kernel.Bitsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
+/**
+ * The mutable state of one range: its files and its heap deltas. One thread at a time may use it, while any number read
+ * its versions. It does no I/O, and its logical content depends only on the sequence of changes.
+ */
 public final class RangeStore {
+    /** A delta file above this fraction of the base file is worth a compaction; it also bounds the wasted space. */
+    private static final double COMPACTION_DELTA_RATIO = 1.0 / 8;
+
+    /** Above this fraction of the base file, a delta file would cost nearly as much to write as a compaction. */
+    private static final double MAX_DELTA_RATIO = 1.0 / 2;
+
+    /** Below this size the fixed parts of a file dominate, and the ratios mean nothing. */
+    private static final long MIN_COMPACTION_BYTES = 64 << 10;
+
+    private List<SegmentFile> files;
+    /** Its layers are the files, the delta of the running checkpoint if there is one, and the delta that takes changes. */
+    private RangeVersion version;
+
+    private @Nullable Checkpoint runningCheckpoint;
+    /** The fraction of a file from before a split that belongs to this range. */
+    private double sharedFileShare;
+    /** The bytes of delta files since the last compaction, or since the store was opened. */
+    private long writtenDeltaBytes;
+
+    private RangeStore(IdInterval interval, List<SegmentFile> files, Delta delta) {
+        this.files = List.copyOf(files);
+        version = createVersion(interval, this.files, List.of(delta));
+        sharedFileShare = computeSharedFileShare(interval, this.files);
+    }
+
+    /**
+     * Opens the state that a checkpoint left.
+     *
+     * @param interval has chunk bounds; data of the files outside it is ignored
+     * @param files oldest first; none for an empty range
+     */
     public static RangeStore open(IdInterval interval, List<SegmentFile> files) {
-        throw new UnsupportedOperationException();
+        if (interval.isEmpty() || !isChunkBound(interval.firstId()) || !isChunkBound(interval.lastId() + 1)) {
+            throw new IllegalArgumentException("interval " + interval + " is empty or its bounds are not chunk bounds");
+        }
+        if (files.size() > TagCursor.MAX_LAYERS - 2) {
+            throw new IllegalArgumentException("too many segment files: " + files.size());
+        }
+        return new RangeStore(interval, files, Delta.EMPTY);
     }
 
+    /** Applies a batch whose IDs lie inside the range. If this throws, the store is unchanged. */
     public void apply(UpdateBatch batch) {
-        throw new UnsupportedOperationException();
+        try (DeltaWriter writer = new DeltaWriter(version)) {
+            writer.apply(batch);
+            version = writer.finish();
+        }
     }
 
+    /** Replaces the members of {@code tag} with the selected users, and returns their count. */
     public long saveTag(String tag, Selector selector) {
-        throw new UnsupportedOperationException();
+        IdSet users = selector.selectAll(version);
+        try (DeltaWriter writer = new DeltaWriter(version)) {
+            writer.replaceTag(TagKey.of(tag), users);
+            version = writer.finish();
+        }
+        return users.getCardinality();
     }
 
     public RangeVersion getVersion() {
-        throw new UnsupportedOperationException();
+        return version;
     }
 
+    /**
+     * Shrinks this range to the IDs below {@code atId} and returns a store for the others. Both share the files and know
+     * all tags. A running checkpoint stays with this store, and its file also covers the other half.
+     */
     public RangeStore splitOff(long atId) {
-        throw new UnsupportedOperationException();
+        IdInterval interval = version.getInterval();
+        if (!isChunkBound(atId) || atId <= interval.firstId() || atId > interval.lastId()) {
+            throw new IllegalArgumentException("atId " + atId + " is not a chunk bound inside " + interval);
+        }
+        IdInterval left = new IdInterval(interval.firstId(), atId - 1);
+        IdInterval right = new IdInterval(atId, interval.lastId());
+        RangeStore other = new RangeStore(right, files, mergeDeltas().slice(right));
+        List<Delta> deltas =
+                listDeltas().stream().map(delta -> delta.slice(left)).toList();
+        version = createVersion(left, files, deltas);
+        sharedFileShare = computeSharedFileShare(left, files);
+        return other;
     }
 
+    /** Returns the files, oldest first. */
     public List<SegmentFile> getFiles() {
-        throw new UnsupportedOperationException();
+        return files;
     }
 
+    /** Returns an estimate of the heap that a checkpoint would release. */
     public long getDeltaBytes() {
-        throw new UnsupportedOperationException();
+        long byteCount = 0;
+        for (int index = files.size(); index < version.layers.length; index++) {
+            byteCount += ((Delta) version.layers[index]).getByteCount();
+        }
+        return byteCount;
     }
 
+    /** Returns an estimate of the bytes inside the range's bounds, in files and on the heap. */
     public long getStoredBytes() {
-        throw new UnsupportedOperationException();
+        double byteCount = (double) getDeltaBytes();
+        for (SegmentFile file : files) {
+            byteCount += (double) file.getByteCount() * (file.exceeds(version.getInterval()) ? sharedFileShare : 1);
+        }
+        return (long) byteCount;
     }
-    /** Returns a chunk bound with known users on both sides, or -1 if there is none. */
+
+    /** Returns the chunk bound with about {@code fraction} of the known users below it and some on each side, or -1. */
     public long findSplitId(double fraction) {
-        throw new UnsupportedOperationException();
+        return new UserDistribution(version).findQuantile(fraction);
     }
 
+    /** Returns whether the files hold deleted users, dropped tags or the other half of a split, or a large delta. */
     public boolean needsCompaction() {
-        throw new UnsupportedOperationException();
+        return Arrays.stream(version.layers).anyMatch(Layer::hasTombstones)
+                || files.stream().anyMatch(file -> file.exceeds(version.getInterval()))
+                || exceedsBaseFile(getDeltaFileBytes(), COMPACTION_DELTA_RATIO);
     }
 
+    /**
+     * Freezes the current version for writing. Unless forced, it is a compaction only once the delta files since the last
+     * one add up to the base file, which keeps the total bytes written within a small factor of the minimum.
+     */
     public Checkpoint beginCheckpoint(boolean forceCompaction) {
-        throw new UnsupportedOperationException();
+        if (runningCheckpoint != null) {
+            throw new IllegalStateException("a checkpoint of " + version.getInterval() + " is already running");
+        }
+        boolean isCompaction = forceCompaction
+                || files.isEmpty()
+                || exceedsBaseFile(writtenDeltaBytes, 1)
+                || exceedsBaseFile(getDeltaFileBytes() + getDeltaBytes(), MAX_DELTA_RATIO);
+        runningCheckpoint = new Checkpoint(version, isCompaction ? List.of() : List.of(files.getFirst()));
+        version =
+                createVersion(version.getInterval(), files, List.of(listDeltas().getLast(), Delta.EMPTY));
+        return runningCheckpoint;
     }
 
+    /** Replaces the checkpoint's layers with {@code file}, which holds what it wrote. */
     public void finishCheckpoint(Checkpoint checkpoint, SegmentFile file) {
-        throw new UnsupportedOperationException();
+        endCheckpoint(checkpoint);
+        Delta delta = listDeltas().getLast();
+        files = Stream.concat(checkpoint.getRetainedFiles().stream(), Stream.of(file))
+                .toList();
+        version = createVersion(version.getInterval(), files, List.of(delta));
+        sharedFileShare = computeSharedFileShare(version.getInterval(), files);
+        writtenDeltaBytes = checkpoint.isCompaction() ? 0 : writtenDeltaBytes + file.getByteCount();
     }
 
+    /** Gives up a checkpoint; the next one includes its changes. */
     public void abortCheckpoint(Checkpoint checkpoint) {
-        throw new UnsupportedOperationException();
+        Delta merged = mergeDeltas();
+        endCheckpoint(checkpoint);
+        version = createVersion(version.getInterval(), files, List.of(merged));
+    }
+
+    private void endCheckpoint(Checkpoint checkpoint) {
+        if (!checkpoint.equals(runningCheckpoint)) {
+            throw new IllegalStateException("not the running checkpoint of " + version.getInterval());
+        }
+        runningCheckpoint = null;
+    }
+
+    private List<Delta> listDeltas() {
+        return Arrays.stream(version.layers, files.size(), version.layers.length)
+                .map(Delta.class::cast)
+                .toList();
+    }
+
+    private Delta mergeDeltas() {
+        List<Delta> deltas = listDeltas();
+        if (deltas.size() == 1) {
+            return deltas.getFirst();
+        }
+        try (DeltaWriter writer = new DeltaWriter(createVersion(version.getInterval(), files, deltas.subList(0, 1)))) {
+            writer.absorb(deltas.getLast());
+            return (Delta) writer.finish().layers[files.size()];
+        }
+    }
+
+    private long getDeltaFileBytes() {
+        return files.stream().skip(1).mapToLong(SegmentFile::getByteCount).sum();
+    }
+
+    private boolean exceedsBaseFile(long byteCount, double ratio) {
+        return !files.isEmpty()
+                && byteCount > MIN_COMPACTION_BYTES
+                && (double) byteCount > ratio * (double) files.getFirst().getByteCount();
+    }
+
+    private static double computeSharedFileShare(IdInterval interval, List<SegmentFile> files) {
+        return files.stream().anyMatch(file -> file.exceeds(interval))
+                ? new UserDistribution(createVersion(IdInterval.ALL, files, List.of())).getShare(interval)
+                : 1;
+    }
+
+    private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {
+        return new RangeVersion(
+                interval, Stream.concat(files.stream(), deltas.stream()).toArray(Layer[]::new));
+    }
+
+    private static boolean isChunkBound(long id) {
+        return id % Bitsets.BITS == 0;
     }
 }

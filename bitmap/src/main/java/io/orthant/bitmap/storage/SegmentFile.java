@@ -1,21 +1,254 @@
 package io.orthant.bitmap.storage;
 
-import java.lang.foreign.MemorySegment;
+import static io.orthant.bitmap.storage.SegmentFormat.FOOTER_BYTES;
+import static io.orthant.bitmap.storage.SegmentFormat.HEADER_BYTES;
+import static io.orthant.bitmap.storage.SegmentFormat.RECORD_ALIGNMENT;
+import static io.orthant.bitmap.storage.SegmentFormat.RECORD_NAME;
 
-public final class SegmentFile {
-    public static SegmentFile open(String name, MemorySegment content) throws CorruptSegmentException {
-        throw new UnsupportedOperationException();
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.ref.Reference;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable, checksummed, mapped file with one layer of a range. It keeps no heap object per tag. Thread-safe. */
+public final class SegmentFile extends Layer {
+    /** Checksummed at a time, since the JVM cannot reach a safepoint meanwhile. */
+    private static final int CHECKSUM_STEP_BYTES = 1 << 20;
+
+    private static final TagState[] STATES = TagState.values();
+
+    private final String name;
+    private final MemorySegment content;
+    private final long start;
+    private final long recordsEnd;
+    private final long slots;
+    private final int tagCount;
+    private final int slotCount;
+    private final int flags;
+    private final long firstChunk;
+    private final long lastChunk;
+
+    private SegmentFile(String name, MemorySegment content) throws CorruptSegmentException {
+        this.name = name;
+        this.content = content;
+        verifyContent(name, content);
+        start = content.address();
+        long footer = start + content.byteSize() - FOOTER_BYTES;
+        firstChunk = Memory.getLong(footer + SegmentFormat.FOOTER_FIRST_CHUNK);
+        lastChunk = Memory.getLong(footer + SegmentFormat.FOOTER_LAST_CHUNK);
+        tagCount = Memory.getInt(footer + SegmentFormat.FOOTER_TAG_COUNT);
+        flags = Memory.getInt(footer + SegmentFormat.FOOTER_FLAGS);
+        slotCount = SegmentFormat.getSlotCount(tagCount);
+        slots = footer - (long) slotCount * Long.BYTES;
+        recordsEnd = slots - (long) tagCount * Integer.BYTES;
+        if (tagCount < 0 || slotCount < 0 || recordsEnd < start + HEADER_BYTES) {
+            throw new CorruptSegmentException(name, "tagCount " + tagCount + " does not fit its size");
+        }
     }
 
+    /**
+     * Verifies a file and opens it.
+     *
+     * @param content stays valid while it is reachable; a heap segment is copied
+     */
+    public static SegmentFile open(String name, MemorySegment content) throws CorruptSegmentException {
+        return new SegmentFile(
+                name,
+                content.isNative()
+                        ? content
+                        : Arena.ofAuto()
+                                .allocate(content.byteSize(), Bitsets.ALIGNMENT)
+                                .copyFrom(content));
+    }
+
+    /** Reads the whole file again and compares it with its checksum. */
     public void verify() throws CorruptSegmentException {
-        throw new UnsupportedOperationException();
+        verifyContent(name, content);
     }
 
     public String getName() {
-        throw new UnsupportedOperationException();
+        return name;
     }
 
     public MemorySegment getContent() {
-        throw new UnsupportedOperationException();
+        return content;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    long getByteCount() {
+        return content.byteSize();
+    }
+
+    /** Returns whether the file has entries outside {@code interval}, as it may after a split. */
+    boolean exceeds(IdInterval interval) {
+        return firstChunk <= lastChunk
+                && !(interval.contains(firstChunk << IdInterval.CHUNK_BITS)
+                        && interval.contains(lastChunk << IdInterval.CHUNK_BITS));
+    }
+
+    /** Returns the address of a tag's record, or 0. */
+    long findRecord(TagKey key) {
+        int slot = SegmentFormat.getFirstSlot(key.hash, slotCount);
+        for (int probeCount = 0; probeCount < slotCount; probeCount++) {
+            long entry = Memory.getLong(slots + (long) slot * Long.BYTES);
+            if (entry == 0) {
+                break;
+            }
+            if ((int) (entry >>> 32) == key.hash) {
+                long record = locateRecord((int) entry);
+                if (hasName(record, key.name)) {
+                    return record;
+                }
+            }
+            slot = slot + 1 == slotCount ? 0 : slot + 1;
+        }
+        return 0;
+    }
+
+    static TagState getState(long record) {
+        return STATES[Memory.getByte(record + SegmentFormat.RECORD_FLAGS) & 0xF];
+    }
+
+    static int getNameLength(long record) {
+        return Memory.getChar(record + SegmentFormat.RECORD_NAME_LENGTH);
+    }
+
+    /** Reads are unchecked, so an offset that was damaged after {@link #open} must not lead outside the mapping. */
+    void checkEnd(long endAddress) {
+        if (endAddress > recordsEnd) {
+            throw createDamageError();
+        }
+    }
+
+    UncheckedIOException createDamageError() {
+        return new UncheckedIOException(new CorruptSegmentException(name, "a record has an invalid offset or length"));
+    }
+
+    @Override
+    LayerCursor provideCursor(@Nullable LayerCursor reusable) {
+        return reusable instanceof FileCursor ? reusable : new FileCursor();
+    }
+
+    @Override
+    @Nullable
+    TagState findState(TagKey key) {
+        long record = findRecord(key);
+        TagState state = record == 0 ? null : getState(record);
+        Reference.reachabilityFence(this);
+        return state;
+    }
+
+    @Override
+    boolean hasDeletedUsers() {
+        return (flags & SegmentFormat.HAS_DELETED_USERS) != 0;
+    }
+
+    @Override
+    boolean hasTombstones() {
+        return flags != 0;
+    }
+
+    @Override
+    Iterator<TagKey> listNames(TagKey from) {
+        int low = 0;
+        for (int high = tagCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (readKey(middle).compareTo(from) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return IntStream.range(low, tagCount).mapToObj(this::readKey).iterator();
+    }
+
+    @Override
+    Iterator<TagKey> listAllNames() {
+        return listNames(TagKey.of(""));
+    }
+
+    @Override
+    int prefetch(TagKey[] keys) {
+        int sum = 0;
+        for (TagKey key : keys) {
+            sum += Memory.getByte(slots + (long) SegmentFormat.getFirstSlot(key.hash, slotCount) * Long.BYTES);
+        }
+        for (TagKey key : keys) {
+            long slot = slots + (long) SegmentFormat.getFirstSlot(key.hash, slotCount) * Long.BYTES;
+            long entry = Memory.getLong(slot);
+            // The footer is longer than these probes, so they stay inside the file.
+            for (int probe = 1; probe <= 3 && (int) (entry >>> 32) != key.hash; probe++) {
+                entry = Memory.getLong(slot + (long) probe * Long.BYTES);
+            }
+            if ((int) (entry >>> 32) == key.hash) {
+                long record = start + Integer.toUnsignedLong((int) entry) * RECORD_ALIGNMENT;
+                for (int line = 0; line < 3; line++) {
+                    sum += Memory.getByte(Math.min(record + (long) line * Bitsets.ALIGNMENT, recordsEnd));
+                }
+            }
+        }
+        return sum;
+    }
+
+    private TagKey readKey(int ordinal) {
+        long record = locateRecord(Memory.getInt(recordsEnd + (long) ordinal * Integer.BYTES));
+        byte[] tagName = new byte[getNameLength(record)];
+        checkEnd(record + RECORD_NAME + tagName.length);
+        Memory.read(record + RECORD_NAME, tagName);
+        Reference.reachabilityFence(this);
+        return new TagKey(tagName);
+    }
+
+    private long locateRecord(int storedOffset) {
+        long record = start + Integer.toUnsignedLong(storedOffset) * RECORD_ALIGNMENT;
+        checkEnd(record + RECORD_NAME);
+        return record;
+    }
+
+    private boolean hasName(long record, byte[] tagName) {
+        if (getNameLength(record) != tagName.length) {
+            return false;
+        }
+        checkEnd(record + RECORD_NAME + tagName.length);
+        int difference = 0;
+        for (int index = 0; index < tagName.length; index++) {
+            difference |= Memory.getByte(record + RECORD_NAME + index) ^ tagName[index];
+        }
+        return difference == 0;
+    }
+
+    private static void verifyContent(String name, MemorySegment content) throws CorruptSegmentException {
+        long size = content.byteSize();
+        if (size < HEADER_BYTES + FOOTER_BYTES
+                || content.get(ValueLayout.JAVA_INT_UNALIGNED, 0) != SegmentFormat.MAGIC) {
+            throw new CorruptSegmentException(name, "its " + size + " bytes are not a segment file");
+        }
+        CRC32C checksum = new CRC32C();
+        long end = size - FOOTER_BYTES + SegmentFormat.FOOTER_CHECKSUM;
+        for (long offset = 0; offset < end; offset += CHECKSUM_STEP_BYTES) {
+            checksum.update(content.asSlice(offset, Math.min(CHECKSUM_STEP_BYTES, end - offset))
+                    .asByteBuffer());
+        }
+        if ((int) checksum.getValue() != content.get(ValueLayout.JAVA_INT_UNALIGNED, end)) {
+            throw new CorruptSegmentException(name, "its checksum does not match");
+        }
+        int version = content.get(ValueLayout.JAVA_INT_UNALIGNED, Integer.BYTES);
+        if (version != SegmentFormat.VERSION) {
+            // Not reported as corruption, whose remedy is to discard the replica.
+            throw new IllegalStateException("segment file " + name + " has format version " + version
+                    + ", but this release reads only version " + SegmentFormat.VERSION);
+        }
     }
 }

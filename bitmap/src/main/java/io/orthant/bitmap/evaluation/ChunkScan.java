@@ -1,0 +1,66 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagCursor;
+
+/** Evaluates one plan over the chunks of an interval, and skips those where its result is empty. */
+final class ChunkScan {
+    private final Scratch scratch;
+    private final Node root;
+    private final IdInterval interval;
+    private final long lastChunk;
+    private long chunkIndex;
+
+    ChunkScan(Workspace workspace, Plan plan, RangeVersion version, IdInterval queriedInterval) {
+        scratch = workspace.scratch;
+        root = workspace.bind(plan, version);
+        interval = queriedInterval.intersect(version.getInterval());
+        lastChunk = interval.lastId() >> IdInterval.CHUNK_BITS;
+        chunkIndex = interval.isEmpty() ? TagCursor.NO_CHUNK : interval.firstId() >> IdInterval.CHUNK_BITS;
+    }
+
+    boolean hasChunk() {
+        return chunkIndex <= lastChunk;
+    }
+
+    /** Returns the chunk that {@link #evaluateChunk} evaluates next, or {@link TagCursor#NO_CHUNK}. */
+    long getChunkIndex() {
+        return hasChunk() ? chunkIndex : TagCursor.NO_CHUNK;
+    }
+
+    /**
+     * Returns the cardinality in the current chunk and advances.
+     *
+     * @param target 0, or a bitset that receives the result if the cardinality is positive
+     */
+    int evaluateChunk(long target) {
+        if (!root.load(chunkIndex)) {
+            chunkIndex = root.findNextChunk(chunkIndex + 1);
+            return 0;
+        }
+        long baseId = chunkIndex++ << IdInterval.CHUNK_BITS;
+        int first = (int) Math.max(0, interval.firstId() - baseId);
+        int last = (int) Math.min(Bitsets.BITS - 1, interval.lastId() - baseId);
+        return last - first == Bitsets.BITS - 1 ? root.evaluate(target) : evaluatePartially(target, first, last);
+    }
+
+    private int evaluatePartially(long target, int first, int last) {
+        int depth = scratch.getDepth();
+        long result = target != 0 ? target : scratch.push();
+        root.evaluate(result);
+        long outside = scratch.pushCleared();
+        if (first > 0) {
+            Bitsets.setRange(outside, 0, first - 1);
+        }
+        if (last < Bitsets.BITS - 1) {
+            Bitsets.setRange(outside, last + 1, Bitsets.BITS - 1);
+        }
+        Bitsets.removeAll(result, outside);
+        int cardinality = Bitsets.count(result);
+        scratch.popTo(depth);
+        return cardinality;
+    }
+}

@@ -1,0 +1,165 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.FusedPass;
+import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.kernel.ValueLists;
+import io.orthant.bitmap.storage.TagCursor;
+import java.util.Arrays;
+
+/**
+ * An intersection of unions, minus a union. In a chunk where one union is small, its members are candidates that the
+ * other clauses filter; otherwise all clauses go through one {@link FusedPass}.
+ */
+final class IntersectionNode implements Node {
+    /** Probing more candidates touches most cache lines of a bitset, and more slowly than streaming does. */
+    private static final int MAX_CANDIDATES = Integer.getInteger("tune.candidates", 96);
+
+    /** A lone union is counted faster in a bitset, unless it is this small. */
+    private static final int MAX_LONE_CANDIDATES = Integer.getInteger("tune.lone", 24);
+
+    /** Bounds the masks that a pass needs; further bitsets are added one by one. */
+    private static final int MAX_STREAMS = Integer.getInteger("tune.streams", 48);
+
+    private static final boolean PREFETCH = !Boolean.getBoolean("tune.noprefetch");
+
+    private final Workspace workspace;
+    private final Scratch scratch;
+    /** The unions, then the excluded one. */
+    private final Operands[] clauses;
+
+    private final int unionCount;
+    /** Per clause, the bitset that collects everything that is not streamed, or 0. */
+    private final long[] bitsets;
+    /** The indexes of the unions, smallest first. */
+    private final int[] order;
+
+    IntersectionNode(Workspace workspace, Operands[] clauses) {
+        this.workspace = workspace;
+        this.clauses = clauses;
+        scratch = workspace.scratch;
+        unionCount = clauses.length - 1;
+        bitsets = new long[clauses.length];
+        order = new int[unionCount];
+        Arrays.setAll(order, index -> index);
+    }
+
+    @Override
+    public boolean load(long chunkIndex) {
+        // An insertion sort from the previous chunk's order, which rarely changes.
+        for (int position = 0; position < unionCount; position++) {
+            int clause = order[position];
+            int cardinality = clauses[clause].load(chunkIndex);
+            int target = position;
+            for (; target > 0 && clauses[order[target - 1]].maxCardinality > cardinality; target--) {
+                order[target] = order[target - 1];
+            }
+            order[target] = clause;
+            if (cardinality == 0) {
+                return false;
+            }
+        }
+        clauses[unionCount].load(chunkIndex);
+        return true;
+    }
+
+    @Override
+    public int evaluate(long target) {
+        int depth = scratch.getDepth();
+        boolean isLoneUnion = unionCount == 1 && clauses[unionCount].maxCardinality == 0;
+        int cardinality = clauses[order[0]].maxCardinality <= (isLoneUnion ? MAX_LONE_CANDIDATES : MAX_CANDIDATES)
+                ? filterCandidates(target)
+                : combineBitsets(target);
+        scratch.popTo(depth);
+        return cardinality;
+    }
+
+    @Override
+    public long findNextChunk(long from) {
+        long next = from;
+        for (int index = 0; index < unionCount && next != TagCursor.NO_CHUNK; index++) {
+            next = clauses[index].findNextChunk(next);
+        }
+        return next;
+    }
+
+    private int filterCandidates(long target) {
+        long candidates = scratch.push();
+        long members = scratch.push();
+        Operands smallest = clauses[order[0]];
+        int count = 0;
+        for (int index = 0; index < smallest.loadedTagCount; index++) {
+            count = smallest.getLoadedTag(index).appendValues(candidates, count);
+        }
+        for (int position = 1; position < unionCount && count > 0; position++) {
+            addCandidates(clauses[order[position]], members, candidates, count);
+            count = ValueLists.retain(candidates, count, members, 1);
+        }
+        if (count > 0 && clauses[unionCount].maxCardinality > 0) {
+            addCandidates(clauses[unionCount], members, candidates, count);
+            count = ValueLists.retain(candidates, count, members, 0);
+        }
+        if (smallest.loadedTagCount > 1) {
+            ValueLists.scatter(members, candidates, count);
+            count = ValueLists.retainOnce(candidates, count, members);
+        }
+        if (target != 0) {
+            Bitsets.clear(target);
+            ValueLists.scatter(target, candidates, count);
+        }
+        return count;
+    }
+
+    /** Makes {@code members} equal to the union of {@code clause} at each candidate. */
+    private void addCandidates(Operands clause, long members, long candidates, int count) {
+        ValueLists.clearBits(members, candidates, count);
+        for (int index = 0; index < clause.loadedTagCount; index++) {
+            clause.getLoadedTag(index).addCandidatesTo(members, candidates, count);
+        }
+        clause.addNodesTo(members, scratch);
+    }
+
+    private int combineBitsets(long target) {
+        // Nested nodes use the same pass, so they run before it has operands.
+        for (int index = 0; index < clauses.length; index++) {
+            Operands clause = clauses[index];
+            bitsets[index] = 0;
+            if (clause.loadedNodeCount > 0) {
+                clause.addNodesTo(provideBitset(index), scratch);
+            }
+            for (int tag = 0; PREFETCH && tag < Math.min(clause.loadedTagCount, MAX_STREAMS); tag++) {
+                workspace.prefetchSink += clause.getLoadedTag(tag).prefetch();
+            }
+        }
+        for (int index = 0; index < clauses.length; index++) {
+            if (clauses[index].maxCardinality > 0) {
+                addClause(index);
+            }
+        }
+        return workspace.pass.execute(target);
+    }
+
+    private void addClause(int clauseIndex) {
+        Operands clause = clauses[clauseIndex];
+        FusedPass pass = workspace.pass;
+        for (int index = 0; index < clause.loadedTagCount; index++) {
+            TagCursor tag = clause.getLoadedTag(index);
+            if (tag.isStreamable() && pass.getOperandCount() < MAX_STREAMS) {
+                tag.addToPass(pass, tag.hasEdits() ? provideBitset(clauseIndex) : 0);
+            } else {
+                tag.addTo(provideBitset(clauseIndex));
+            }
+        }
+        if (bitsets[clauseIndex] != 0) {
+            pass.addOperand(bitsets[clauseIndex]);
+        }
+        pass.endClause(clauseIndex == unionCount);
+    }
+
+    private long provideBitset(int clauseIndex) {
+        if (bitsets[clauseIndex] == 0) {
+            bitsets[clauseIndex] = scratch.pushCleared();
+        }
+        return bitsets[clauseIndex];
+    }
+}

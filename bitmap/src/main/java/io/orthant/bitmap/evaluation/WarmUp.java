@@ -1,0 +1,110 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SegmentFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.Channels;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs updates, checkpoints and queries on a small synthetic range. It takes every branch that real traffic takes, since
+ * the JIT compiles an untaken one as a trap that sends the method back to the interpreter.
+ */
+final class WarmUp {
+    private static final int CHUNK_COUNT = 4;
+    private static final int TAG_COUNT = 64;
+    private static final int PLAN_COUNT = 120;
+
+    /** Each hot method then has some 100,000 calls; the optimizing compiler starts at 15,000. */
+    private static final int ROUND_COUNT = 120;
+
+    private static final List<String> TEMPLATES = List.of(
+            "? AND ? AND NOT ?",
+            "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
+            "? OR ? OR ? OR ? OR ? OR ? OR ? OR ?",
+            "NOT ?",
+            "(? AND ?) OR (? XOR ?) OR AT_LEAST(2, ?, ?, ?)",
+            "? AND ANY(t6*)");
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
+
+    private WarmUp() {}
+
+    static void run() {
+        try {
+            new WarmUp().runRounds();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write a checkpoint to memory", e);
+        }
+    }
+
+    private void runRounds() throws IOException {
+        loadTags();
+        List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
+        Evaluator evaluator = new Evaluator();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            if (round % 8 == 0) {
+                ByteArrayOutputStream output = new ByteArrayOutputStream();
+                Checkpoint checkpoint = store.beginCheckpoint(round % 32 == 0);
+                checkpoint.writeTo(Channels.newChannel(output));
+                store.finishCheckpoint(
+                        checkpoint, SegmentFile.open("warm-up", MemorySegment.ofArray(output.toByteArray())));
+            }
+            applyUpdates();
+            RangeVersion version = store.getVersion();
+            for (Plan plan : plans) {
+                evaluator.count(plan, version, IdInterval.ALL);
+            }
+            evaluator.countAll(plans, version, new IdInterval(round % 2, Long.MAX_VALUE));
+            Plan plan = plans.get(round % PLAN_COUNT);
+            evaluator.countTags(evaluator.materialize(plan, version, IdInterval.ALL), "", null, TAG_COUNT);
+            evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
+        }
+    }
+
+    /** The tags range from full through dense and clustered to a single member. */
+    private void loadTags() {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        long userCount = (long) CHUNK_COUNT * Bitsets.BITS;
+        for (int index = 0; index < TAG_COUNT; index++) {
+            long cardinality = Math.max(1, userCount >> (index / 3));
+            LongStream ids =
+                    index % 8 == 0 ? LongStream.range(0, cardinality) : random.longs(cardinality, 0, userCount);
+            batch.append(UpdateBatch.Kind.ADD, "t" + index, IdSet.of(ids.toArray()));
+        }
+        store.apply(batch.build());
+    }
+
+    private void applyUpdates() {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int index = 0; index < 200; index++) {
+            batch.append(
+                    random.nextInt(4) == 0 ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD,
+                    "t" + random.nextInt(1 + random.nextInt(TAG_COUNT)),
+                    IdSet.of(random.nextLong((long) (CHUNK_COUNT + 1) * Bitsets.BITS)));
+        }
+        store.apply(batch.build());
+    }
+
+    private Plan generatePlan() {
+        StringBuilder text = new StringBuilder(TEMPLATES.get(random.nextInt(TEMPLATES.size())));
+        for (int index = text.indexOf("?"); index >= 0; index = text.indexOf("?")) {
+            text.replace(index, index + 1, "t" + random.nextInt(TAG_COUNT + 1));
+        }
+        return Plan.compile(ExpressionParser.parse(text.toString()));
+    }
+}

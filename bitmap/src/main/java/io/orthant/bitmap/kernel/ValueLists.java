@@ -1,0 +1,109 @@
+package io.orthant.bitmap.kernel;
+
+/**
+ * Operations on lists of 16-bit values, given by address and count. A list need not be sorted unless stated. The loops
+ * have no branch that depends on the values.
+ */
+public final class ValueLists {
+    /** The most values that fit a {@link Scratch} block. */
+    public static final int MAX_COUNT = Bitsets.BYTES / Character.BYTES;
+
+    private ValueLists() {}
+
+    public static char getValue(long values, int index) {
+        return Memory.getChar(values + (long) index * Character.BYTES);
+    }
+
+    public static void putValue(long values, int index, int value) {
+        Memory.putChar(values + (long) index * Character.BYTES, value);
+    }
+
+    /** Writes {@code count} values to {@code target}, from its index {@code offset} on. */
+    public static void copy(long target, int offset, long values, int count) {
+        for (int index = 0; index < count; index++) {
+            putValue(target, offset + index, getValue(values, index));
+        }
+    }
+
+    /** Sets the bit of each value. */
+    public static void scatter(long bitset, long values, int count) {
+        for (int index = 0; index < count; index++) {
+            Bitsets.setBit(bitset, getValue(values, index));
+        }
+    }
+
+    /** Sets the bit of each value from index {@code from} to the end. */
+    public static void scatter(long bitset, char[] values, int from) {
+        for (int index = from; index < values.length; index++) {
+            Bitsets.setBit(bitset, values[index]);
+        }
+    }
+
+    /** Sets the bits of {@code count / 2} runs, each a first and a last value. */
+    public static void scatterRuns(long bitset, long bounds, int count) {
+        for (int index = 0; index + 1 < count; index += 2) {
+            Bitsets.setRange(bitset, getValue(bounds, index), getValue(bounds, index + 1));
+        }
+    }
+
+    /** Clears at least the bit of each value; other bits become undefined. */
+    public static void clearBits(long bitset, long values, int count) {
+        for (int index = 0; index < count; index++) {
+            Memory.putInt(Bitsets.locateInt(bitset, getValue(values, index)), 0);
+        }
+    }
+
+    /** Adds {@code source} to {@code target} at least at each value. */
+    public static void gather(long target, long source, long values, int count) {
+        for (int index = 0; index < count; index++) {
+            long offset = Bitsets.locateInt(0, getValue(values, index));
+            Memory.putInt(target + offset, Memory.getInt(target + offset) | Memory.getInt(source + offset));
+        }
+    }
+
+    /** Sets the bit of each value that occurs in the sorted, non-empty {@code members}, and maybe of other members. */
+    public static void search(long target, long members, int memberCount, long values, int count) {
+        for (int index = 0; index < count; index++) {
+            int value = getValue(values, index);
+            int position = 0;
+            for (int length = memberCount; length > 1; length -= length >>> 1) {
+                int half = length >>> 1;
+                position += half & ~((value - getValue(members, position + half)) >> 31);
+            }
+            Bitsets.setBit(target, getValue(members, position));
+        }
+    }
+
+    /** Keeps the values whose bit equals {@code expectedBit}, and returns their count. */
+    public static int retain(long values, int count, long bitset, int expectedBit) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int value = getValue(values, index);
+            putValue(values, keptCount, value);
+            keptCount += Bitsets.getBit(bitset, value) ^ expectedBit ^ 1;
+        }
+        return keptCount;
+    }
+
+    /** Keeps one copy of each value whose bit is set, clears these bits, and returns their count. */
+    public static int retainOnce(long values, int count, long bitset) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int value = getValue(values, index);
+            putValue(values, keptCount, value);
+            keptCount += Bitsets.getBit(bitset, value);
+            Bitsets.putBit(bitset, value, 0);
+        }
+        return keptCount;
+    }
+
+    /** Returns how many values have their bit set in {@code words}. */
+    public static int countMembers(long values, int count, long[] words) {
+        int memberCount = 0;
+        for (int index = 0; index < count; index++) {
+            int value = getValue(values, index);
+            memberCount += (int) (words[value >>> 6] >>> value) & 1;
+        }
+        return memberCount;
+    }
+}

@@ -1,0 +1,163 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.storage.SegmentFormat.ENTRY_END_BITS;
+import static io.orthant.bitmap.storage.SegmentFormat.ENTRY_END_MASK;
+
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.ValueLists;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a tag's record in a segment file. Its owner keeps the file reachable. */
+final class FileCursor extends LayerCursor {
+    private @Nullable SegmentFile file;
+    private long firstChunk;
+    private int entryCount;
+    /** 0 if the entries stand for consecutive chunks. */
+    private int keyBytes;
+
+    private long entries;
+    private long keys;
+    private long payloads;
+    private int position;
+    private long payload;
+
+    @Override
+    @Nullable
+    TagState open(Layer layer, TagKey key) {
+        SegmentFile segment = (SegmentFile) layer;
+        long record = segment.findRecord(key);
+        if (record == 0) {
+            entryCount = 0;
+            return null;
+        }
+        file = segment;
+        position = 0;
+        firstChunk = Memory.getLong(record + SegmentFormat.RECORD_FIRST_CHUNK);
+        entryCount = Memory.getInt(record + SegmentFormat.RECORD_ENTRY_COUNT) & Integer.MAX_VALUE;
+        keyBytes = Memory.getByte(record + SegmentFormat.RECORD_FLAGS) >>> 4 & 0xF;
+        entries = record + SegmentFormat.RECORD_NAME + key.name.length;
+        keys = entries + (long) entryCount * Integer.BYTES;
+        payloads = keys
+                + (long) entryCount * keyBytes
+                + Byte.toUnsignedInt(Memory.getByte(record + SegmentFormat.RECORD_PADDING));
+        segment.checkEnd(payloads);
+        return SegmentFile.getState(record);
+    }
+
+    @Override
+    void close() {
+        file = null;
+    }
+
+    @Override
+    boolean seek(long chunkIndex) {
+        long key = chunkIndex - firstChunk;
+        long index = keyBytes == 0 ? key : findPosition(key);
+        if (index < 0 || index >= entryCount || (keyBytes != 0 && getKey((int) index) != key)) {
+            return false;
+        }
+        long address = entries + index * Integer.BYTES;
+        int entry = Memory.getInt(address);
+        int start = index == 0 ? 0 : Memory.getInt(address - Integer.BYTES) & ENTRY_END_MASK;
+        int end = entry & ENTRY_END_MASK;
+        encoding = entry >>> ENTRY_END_BITS;
+        if (encoding == SegmentFormat.ABSENT) {
+            return false;
+        }
+        // A bitset is aligned by padding in front of it.
+        length = encoding == Containers.BITSET ? Containers.BITSET_LENGTH : end - start;
+        payload = payloads + (long) (end - length) * Character.BYTES;
+        SegmentFile segment = Objects.requireNonNull(file);
+        segment.checkEnd(payloads + (long) end * Character.BYTES);
+        if (length < 0 || length > Math.min(end, ValueLists.MAX_COUNT)) {
+            throw segment.createDamageError();
+        }
+        removeCount = 0;
+        addCount = 0;
+        if (encoding == SegmentFormat.EDITS) {
+            encoding = NO_CONTAINER;
+            removeCount = Memory.getChar(payload);
+            addCount = length - 1 - removeCount;
+            if (addCount < 0) {
+                throw segment.createDamageError();
+            }
+        }
+        return true;
+    }
+
+    @Override
+    long findNextChunk(long from) {
+        long key = Math.max(0, from - firstChunk);
+        if (keyBytes == 0) {
+            return key < entryCount ? firstChunk + key : TagCursor.NO_CHUNK;
+        }
+        int index = findPosition(key);
+        return index < entryCount ? firstChunk + getKey(index) : TagCursor.NO_CHUNK;
+    }
+
+    @Override
+    long getPayloadAddress(long staging) {
+        return payload;
+    }
+
+    @Override
+    char[] readContainer() {
+        char[] container = new char[1 + length];
+        container[0] = (char) encoding;
+        Memory.read(payload, container, 1, length);
+        return container;
+    }
+
+    @Override
+    char[] readEdits() {
+        char[] edits = new char[length];
+        Memory.read(payload, edits, 0, length);
+        return edits;
+    }
+
+    @Override
+    void copyRemoves(char[] target, int offset) {
+        for (int index = 0; index < removeCount; index++) {
+            target[offset + index] = ValueLists.getValue(payload, 1 + index);
+        }
+    }
+
+    @Override
+    void copyAdds(long target, int offset) {
+        ValueLists.copy(target, offset, locateAdds(), addCount);
+    }
+
+    @Override
+    void scatterAdds(long bitset) {
+        ValueLists.scatter(bitset, locateAdds(), addCount);
+    }
+
+    @Override
+    int prefetch() {
+        int sum = 0;
+        if (encoding != Containers.BITSET) {
+            for (int offset = 0; offset < length * Character.BYTES; offset += Bitsets.ALIGNMENT) {
+                sum += Memory.getByte(payload + offset);
+            }
+        }
+        return sum;
+    }
+
+    private long locateAdds() {
+        return payload + (1L + removeCount) * Character.BYTES;
+    }
+
+    private long getKey(int index) {
+        return keyBytes == Integer.BYTES
+                ? Integer.toUnsignedLong(Memory.getInt(keys + (long) index * Integer.BYTES))
+                : Memory.getLong(keys + (long) index * Long.BYTES);
+    }
+
+    /** Returns the index of the first key that is at least {@code key}. */
+    private int findPosition(long key) {
+        position = SortedKeys.findPosition(this, FileCursor::getKey, entryCount, position, key);
+        return position;
+    }
+}

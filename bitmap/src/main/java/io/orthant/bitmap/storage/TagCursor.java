@@ -1,0 +1,390 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.FusedPass;
+import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.kernel.ValueLists;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one tag of one version chunk by chunk, and combines its layers without copying containers from files.
+ *
+ * <p>For one thread, and reusable. It keeps the version's mappings and its scratch memory alive, so a caller keeps the
+ * cursor reachable until it has finished with every address.
+ */
+public final class TagCursor {
+    /** Above every chunk index. */
+    public static final long NO_CHUNK = Long.MAX_VALUE;
+
+    /** Sets of layers are bit masks. */
+    static final int MAX_LAYERS = 30;
+
+    /** A binary search per candidate beats scattering an array that is this many times longer. */
+    private static final int SEARCH_RATIO = Integer.getInteger("tune.search", 24);
+
+    private static final LayerCursor[] NO_CURSORS = {};
+
+    private final Scratch scratch;
+    private @Nullable RangeVersion version;
+    private long firstChunk;
+    private long lastChunk;
+    private LayerCursor[] cursors = NO_CURSORS;
+    private LayerCursor[] deletedUsers = NO_CURSORS;
+    private int tagLayers;
+    private int deletingLayers;
+    private boolean isReplaced;
+
+    // The loaded chunk.
+    private long chunkIndex;
+    private int maxCardinality;
+    private int containerLayer;
+    private int encoding;
+    private int editLayers;
+    private int maskingLayers;
+    private int removeCount;
+
+    private char[] removes = Edits.NONE.clone();
+    private byte[] savedBits = new byte[1];
+
+    public TagCursor(Scratch scratch) {
+        this.scratch = scratch;
+    }
+
+    /** Moves to a tag and returns whether it exists; an unknown tag reads as empty. */
+    public boolean open(RangeVersion newVersion, TagKey key) {
+        version = newVersion;
+        Layer[] layers = newVersion.layers;
+        firstChunk = newVersion.getInterval().firstId() >>> IdInterval.CHUNK_BITS;
+        lastChunk = newVersion.getInterval().lastId() >>> IdInterval.CHUNK_BITS;
+        chunkIndex = -1;
+        tagLayers = 0;
+        deletingLayers = 0;
+        isReplaced = false;
+        for (int layer = layers.length - 1; layer >= 0 && !isReplaced; layer--) {
+            cursors = provideCursor(cursors, layers, layer);
+            TagState state = cursors[layer].open(layers[layer], key);
+            isReplaced = state == TagState.REPLACED || state == TagState.DROPPED;
+            tagLayers |= state == null || state == TagState.DROPPED ? 0 : 1 << layer;
+            if (layers[layer].hasDeletedUsers()) {
+                deletedUsers = provideCursor(deletedUsers, layers, layer);
+                deletedUsers[layer].open(layers[layer], TagKey.DELETED_USERS);
+                deletingLayers |= 1 << layer;
+            }
+        }
+        return tagLayers != 0;
+    }
+
+    /** Releases the version, so that an idle cursor does not keep old files mapped. */
+    public void close() {
+        version = null;
+        tagLayers = 0;
+        closeAll(cursors);
+        closeAll(deletedUsers);
+    }
+
+    /** Returns a chunk index from {@code from} on with no member in between, or {@link #NO_CHUNK}. Unloads the chunk. */
+    public long findNextChunk(long from) {
+        chunkIndex = -1;
+        long next = NO_CHUNK;
+        for (int layers = tagLayers; layers != 0; layers &= layers - 1) {
+            next = Math.min(next, cursors[getLowest(layers)].findNextChunk(Math.max(from, firstChunk)));
+        }
+        return next <= lastChunk ? next : NO_CHUNK;
+    }
+
+    /**
+     * Moves to a chunk of the version's interval, to which the methods below then refer.
+     *
+     * @return an upper bound of its cardinality: {@link Bitsets#BITS} unless it consists of lists of values
+     */
+    public int load(long newChunkIndex) {
+        if (newChunkIndex == chunkIndex) {
+            return maxCardinality;
+        }
+        chunkIndex = newChunkIndex;
+        encoding = LayerCursor.NO_CONTAINER;
+        containerLayer = -1;
+        editLayers = 0;
+        removeCount = 0;
+        int bound = 0;
+        for (int layers = tagLayers; layers != 0; ) {
+            int layer = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(layers);
+            layers ^= 1 << layer;
+            LayerCursor cursor = cursors[layer];
+            if (cursor.seek(newChunkIndex)) {
+                editLayers |= Math.min(1, cursor.removeCount + cursor.addCount) << layer;
+                removeCount += cursor.removeCount;
+                bound += cursor.addCount;
+                if (cursor.encoding != LayerCursor.NO_CONTAINER) {
+                    containerLayer = layer;
+                    encoding = cursor.encoding;
+                    bound += encoding == Containers.ARRAY ? cursor.length : Bitsets.BITS;
+                    break;
+                }
+            }
+        }
+        maskingLayers = deletingLayers == 0 ? 0 : findMaskingLayers();
+        maxCardinality = Math.min(bound, Bitsets.BITS);
+        return maxCardinality;
+    }
+
+    /** Returns the last result of {@link #load}. */
+    public int getMaxCardinality() {
+        return maxCardinality;
+    }
+
+    /** Starts loading the chunk's lists of values into the cache. The result means nothing, but must be consumed. */
+    public int prefetch() {
+        int sum = 0;
+        for (int layers = containerLayer < 0 ? editLayers : editLayers | 1 << containerLayer;
+                layers != 0;
+                layers &= layers - 1) {
+            sum += cursors[getLowest(layers)].prefetch();
+        }
+        return sum;
+    }
+
+    /** Returns true only if the chunk holds every ID, and usually if it does. */
+    public boolean isFull() {
+        return encoding == Containers.FULL && (removeCount | maskingLayers) == 0;
+    }
+
+    /** Returns whether {@link #addToPass} applies. */
+    public boolean isStreamable() {
+        return maskingLayers == 0
+                && (encoding == Containers.FULL
+                        || (encoding == Containers.BITSET && cursors[containerLayer] instanceof FileCursor));
+    }
+
+    /** Returns whether {@link #addToPass} needs a bitset for pending adds. */
+    public boolean hasEdits() {
+        return editLayers != 0;
+    }
+
+    /** Adds the chunk's bitset in place to the current clause of {@code pass}, and its pending adds to {@code adds}. */
+    public void addToPass(FusedPass pass, long adds) {
+        if (editLayers != 0) {
+            saveBits(adds);
+            applyEdits(adds);
+        }
+        pass.addOperand(locatePayload(0), removes, removeCount);
+    }
+
+    /** Adds the chunk's members to {@code bitset}. */
+    public void addTo(long bitset) {
+        if (maskingLayers != 0) {
+            addMaskedTo(bitset);
+            return;
+        }
+        saveBits(bitset);
+        if (containerLayer >= 0) {
+            cursors[containerLayer].addContainerTo(bitset, scratch);
+        }
+        applyEdits(bitset);
+    }
+
+    /** Like {@link #addTo}, but the result is defined only for the {@code count} values at {@code candidates}. */
+    public void addCandidatesTo(long bitset, long candidates, int count) {
+        boolean isSearched = encoding == Containers.ARRAY && cursors[containerLayer].length > count * SEARCH_RATIO;
+        if (maskingLayers != 0 || !(isSearched || encoding == Containers.BITSET || encoding == Containers.FULL)) {
+            addTo(bitset);
+            return;
+        }
+        saveBits(bitset);
+        long payload = locatePayload(scratch.push());
+        if (isSearched) {
+            ValueLists.search(bitset, payload, cursors[containerLayer].length, candidates, count);
+        } else {
+            ValueLists.gather(bitset, payload, candidates, count);
+        }
+        scratch.pop();
+        applyEdits(bitset);
+    }
+
+    /**
+     * Appends the chunk's members to the {@code count} values at {@code values}, unsorted, and returns the new count.
+     * There must be room for {@link #getMaxCardinality} more, which must be below {@link Bitsets#BITS}.
+     */
+    public int appendValues(long values, int count) {
+        long start = values + (long) count * Character.BYTES;
+        int length = 0;
+        if (containerLayer >= 0) {
+            length = cursors[containerLayer].length;
+            ValueLists.copy(start, 0, locatePayload(start), length);
+        }
+        if ((editLayers | maskingLayers) == 0) {
+            return count + length;
+        }
+        for (int layers = editLayers; layers != 0; layers &= layers - 1) {
+            LayerCursor cursor = cursors[getLowest(layers)];
+            cursor.copyAdds(start, length);
+            length += cursor.addCount;
+        }
+        long members = scratch.push();
+        ValueLists.clearBits(members, start, length);
+        addTo(members);
+        length = ValueLists.retainOnce(start, length, members);
+        scratch.pop();
+        return count + length;
+    }
+
+    /** Returns how many of the chunk's members are set in the bitset {@code words}. */
+    public int countMembersIn(long[] words) {
+        boolean isClean = (editLayers | maskingLayers) == 0;
+        long block = scratch.push();
+        int count;
+        if (isClean && encoding == Containers.ARRAY) {
+            count = ValueLists.countMembers(locatePayload(block), maxCardinality, words);
+        } else if (isClean && (encoding == Containers.BITSET || encoding == Containers.FULL)) {
+            count = Bitsets.countIntersection(locatePayload(block), words);
+        } else if (maxCardinality <= Bitsets.WORDS / 16) {
+            count = ValueLists.countMembers(block, appendValues(block, 0), words);
+        } else {
+            Bitsets.clear(block);
+            addTo(block);
+            count = Bitsets.countIntersection(block, words);
+        }
+        scratch.pop();
+        return count;
+    }
+
+    /** Loads the result of {@link #findNextChunk} and returns it. */
+    long loadNextChunk(long from) {
+        long next = findNextChunk(from);
+        if (next != NO_CHUNK) {
+            load(next);
+        }
+        return next;
+    }
+
+    /** Returns whether the version's layers, if they are only the top of a stack, hide the tag in the rest of it. */
+    boolean isReplaced() {
+        return isReplaced;
+    }
+
+    /** Returns whether the chunk does not depend on layers below the version's. */
+    boolean hasContainer() {
+        return containerLayer >= 0 || isReplaced;
+    }
+
+    /** Returns the chunk's members as a container, which may be empty. */
+    char[] readContainer() {
+        if (containerLayer >= 0 && (editLayers | maskingLayers) == 0) {
+            return cursors[containerLayer].readContainer();
+        }
+        if (maxCardinality < Bitsets.BITS && maskingLayers == 0) {
+            char[] values = containerLayer < 0 ? Containers.EMPTY : cursors[containerLayer].readContainer();
+            return Containers.encodeValues(Edits.applyToValues(values, readEdits()), scratch);
+        }
+        long bitset = scratch.pushCleared();
+        addTo(bitset);
+        char[] container = Containers.encodeBitset(bitset);
+        scratch.pop();
+        return container;
+    }
+
+    /** Returns the combined edits above the chunk's container, without the users that later layers delete. */
+    char[] readEdits() {
+        char[] edits = Edits.NONE;
+        for (int layers = editLayers | maskingLayers; layers != 0; layers &= layers - 1) {
+            int layer = getLowest(layers);
+            if ((maskingLayers >>> layer & 1) != 0) {
+                edits = Edits.subtract(edits, pushDeletedUsers(layer));
+                scratch.pop();
+            }
+            if ((editLayers >>> layer & 1) != 0) {
+                edits = Edits.merge(edits, cursors[layer].readEdits());
+            }
+        }
+        return edits;
+    }
+
+    private long locatePayload(long staging) {
+        return encoding == Containers.FULL ? Bitsets.FULL : cursors[containerLayer].getPayloadAddress(staging);
+    }
+
+    /**
+     * The target may hold the bits of other tags, which a remove must not clear. So a remove restores the bit that the
+     * target had before this tag was added to it.
+     */
+    private void saveBits(long bitset) {
+        if (removeCount == 0) {
+            return;
+        }
+        if (removeCount > removes.length) {
+            removes = new char[2 * removeCount];
+            savedBits = new byte[removes.length];
+        }
+        int offset = 0;
+        for (int layers = editLayers; layers != 0; layers &= layers - 1) {
+            LayerCursor cursor = cursors[getLowest(layers)];
+            cursor.copyRemoves(removes, offset);
+            offset += cursor.removeCount;
+        }
+        for (int index = 0; index < removeCount; index++) {
+            savedBits[index] = (byte) Bitsets.getBit(bitset, removes[index]);
+        }
+    }
+
+    private void applyEdits(long bitset) {
+        int index = 0;
+        for (int layers = editLayers; layers != 0; layers &= layers - 1) {
+            LayerCursor cursor = cursors[getLowest(layers)];
+            for (int end = index + cursor.removeCount; index < end; index++) {
+                Bitsets.putBit(bitset, removes[index], savedBits[index]);
+            }
+            cursor.scatterAdds(bitset);
+        }
+    }
+
+    /** The slow path for a chunk with deleted users, until the next compaction. */
+    private void addMaskedTo(long bitset) {
+        long members = scratch.pushCleared();
+        if (containerLayer >= 0) {
+            cursors[containerLayer].addContainerTo(members, scratch);
+        }
+        for (int layers = maskingLayers; layers != 0; layers &= layers - 1) {
+            Bitsets.removeAll(members, pushDeletedUsers(getLowest(layers)));
+            scratch.pop();
+        }
+        Edits.applyToBitset(members, readEdits());
+        Bitsets.addAll(bitset, members);
+        scratch.pop();
+    }
+
+    private long pushDeletedUsers(int layer) {
+        long deleted = scratch.pushCleared();
+        deletedUsers[layer].addContainerTo(deleted, scratch);
+        return deleted;
+    }
+
+    /** Returns the layers above the container that delete users of this chunk. */
+    private int findMaskingLayers() {
+        int result = 0;
+        for (int layers = deletingLayers & -1 << (containerLayer + 1); layers != 0; layers &= layers - 1) {
+            int layer = getLowest(layers);
+            result |= deletedUsers[layer].seek(chunkIndex) ? 1 << layer : 0;
+        }
+        return result;
+    }
+
+    private static LayerCursor[] provideCursor(LayerCursor[] pool, Layer[] layers, int layer) {
+        LayerCursor[] result = pool.length < layers.length ? Arrays.copyOf(pool, layers.length) : pool;
+        result[layer] = layers[layer].provideCursor(result[layer]);
+        return result;
+    }
+
+    private static void closeAll(LayerCursor[] pool) {
+        for (LayerCursor cursor : pool) {
+            if (cursor != null) {
+                cursor.close();
+            }
+        }
+    }
+
+    private static int getLowest(int layers) {
+        return Integer.numberOfTrailingZeros(layers);
+    }
+}

@@ -1,0 +1,68 @@
+package io.orthant.bitmap.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A tag name in UTF-8 with its hash, prepared once for lookups in many ranges. Ordered by code point. */
+public final class TagKey implements Comparable<TagKey> {
+    /** Two internal tags have names that are not valid UTF-8 and sort after every other. */
+    private static final int FIRST_INTERNAL_BYTE = 0xFE;
+
+    /** All users that were added to a tag and not deleted since. */
+    public static final TagKey KNOWN_USERS = new TagKey(new byte[] {(byte) 0xFF});
+
+    /** The users that a layer deletes from all layers below it. Each layer has its own, made of containers only. */
+    static final TagKey DELETED_USERS = new TagKey(new byte[] {(byte) FIRST_INTERNAL_BYTE});
+
+    final byte[] name;
+    final int hash;
+
+    TagKey(byte[] name) {
+        this.name = name;
+        this.hash = computeHash(name);
+    }
+
+    public static TagKey of(String tag) {
+        return new TagKey(tag.getBytes(UTF_8));
+    }
+
+    boolean isInternal() {
+        return name.length > 0 && Byte.toUnsignedInt(name[0]) >= FIRST_INTERNAL_BYTE;
+    }
+
+    boolean startsWith(TagKey prefix) {
+        int length = prefix.name.length;
+        return name.length >= length && Arrays.equals(name, 0, length, prefix.name, 0, length);
+    }
+
+    @Override
+    public int compareTo(TagKey other) {
+        return Arrays.compareUnsigned(name, other.name);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TagKey key && hash == key.hash && Arrays.equals(name, key.name);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+
+    @Override
+    public String toString() {
+        return new String(name, UTF_8);
+    }
+
+    /** Part of the file format: 64-bit FNV-1a, then one multiplication so that the last byte reaches every bit. */
+    private static int computeHash(byte[] name) {
+        long hash = 0xCBF29CE484222325L;
+        for (byte next : name) {
+            hash = (hash ^ Byte.toUnsignedInt(next)) * 0x100000001B3L;
+        }
+        return (int) ((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L >>> 32);
+    }
+}

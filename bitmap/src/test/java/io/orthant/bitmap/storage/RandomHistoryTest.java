@@ -1,0 +1,243 @@
+package io.orthant.bitmap.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.evaluation.Selection;
+import io.orthant.bitmap.evaluation.TagCounts;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** Compares random histories of updates, checkpoints, splits and restarts with {@link ReferenceModel}. */
+class RandomHistoryTest {
+    private static final long LAST_CHUNK = Long.MAX_VALUE >>> 16;
+    private static final long[] CHUNKS = {0, 1, 2, 3, 9, 65_535, 65_536, 1L << 40, LAST_CHUNK - 1, LAST_CHUNK};
+    private static final List<String> TAGS =
+            List.of("a", "a1", "a2", "ab", "b", "b c", "é", "\uFFFD", "\uD83D\uDE00", "z".repeat(256));
+    private static final List<String> PREFIXES = List.of("", "a", "a1", "b", "missing");
+    /** Around the limits of candidate lists, edits, arrays and ID set arrays. */
+    private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 700, 1_025, 1_290, 4_200, 40_000};
+
+    private final Evaluator evaluator = new Evaluator();
+    private SplittableRandom random;
+    private long[] chunks;
+    private RangeStore store;
+    private ReferenceModel model;
+    private Checkpoint checkpoint;
+    private RangeVersion checkpointVersion;
+
+    @Property(tries = 120, shrinking = ShrinkingMode.OFF)
+    void matchesReferenceModel(@ForAll long seed) throws IOException {
+        random = new SplittableRandom(seed);
+        chunks = random.ints(1 + random.nextInt(4), 0, CHUNKS.length)
+                .mapToLong(index -> CHUNKS[index])
+                .toArray();
+        store = Stores.createStore();
+        model = new ReferenceModel();
+        checkpoint = null;
+        RangeVersion oldVersion = store.getVersion();
+        ReferenceModel oldModel = model.slice(IdInterval.ALL);
+        for (int step = 0; step < 60; step++) {
+            switch (random.nextInt(20)) {
+                case 0, 1, 2, 3, 4, 5 -> advanceCheckpoint();
+                case 6 -> splitRange();
+                case 7 -> saveTag();
+                case 8 -> {
+                    oldVersion = store.getVersion();
+                    oldModel = model.slice(IdInterval.ALL);
+                }
+                default -> applyBatch();
+            }
+            checkQueries(store.getVersion(), model);
+        }
+        checkContent(store.getVersion(), model);
+        checkContent(oldVersion, oldModel);
+    }
+
+    private void applyBatch() {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int index = random.nextInt(6); index >= 0; index--) {
+            Kind kind = switch (random.nextInt(50)) {
+                case 0 -> Kind.CLEAR;
+                case 1 -> Kind.DROP;
+                case 2 -> Kind.DELETE_USERS;
+                case 3 -> Kind.ADD_KNOWN_USERS;
+                default -> random.nextInt(3) == 0 ? Kind.REMOVE : Kind.ADD;
+            };
+            String tag = kind == Kind.DELETE_USERS || kind == Kind.ADD_KNOWN_USERS ? UpdateBatch.NO_TAG : pick(TAGS);
+            long[] ids = kind == Kind.CLEAR || kind == Kind.DROP ? new long[0] : generateIds(tag);
+            batch.append(kind, tag, IdSet.of(ids));
+            model.apply(kind, tag, ids);
+        }
+        store.apply(batch.build());
+    }
+
+    /** Half of the tags stay sparse. Values often come from a small pool, so that updates meet each other. */
+    private long[] generateIds(String tag) {
+        boolean isSparse = TAGS.indexOf(tag) % 2 == 1;
+        LongStream.Builder ids = LongStream.builder();
+        for (int part = random.nextInt(3); part >= 0; part--) {
+            long baseId = chunks[random.nextInt(chunks.length)] << 16;
+            int count = CARDINALITIES[random.nextInt(isSparse || random.nextBoolean() ? 6 : CARDINALITIES.length)];
+            int first = random.nextInt(65_536);
+            IntStream values = switch (random.nextInt(isSparse ? 12 : 13)) {
+                case 0, 1, 2, 3, 4 -> random.ints(count, -20, 20).map(value -> value & 0xFFFF);
+                case 5, 6 -> IntStream.range(first, Math.min(65_536, first + count));
+                case 12 -> random.nextInt(4) == 0 ? IntStream.range(0, 65_536) : IntStream.empty();
+                default -> random.ints(count, 0, 65_536);
+            };
+            values.forEach(value -> ids.add(baseId + value));
+        }
+        if (random.nextInt(10) == 0) {
+            random.longs(5, 0, Long.MAX_VALUE).forEach(ids);
+        }
+        return ids.build().filter(store.getVersion().getInterval()::contains).toArray();
+    }
+
+    private void advanceCheckpoint() throws IOException {
+        if (checkpoint == null) {
+            checkpointVersion = store.getVersion();
+            checkpoint = store.beginCheckpoint(random.nextInt(5) == 0);
+            return;
+        }
+        if (random.nextInt(4) == 0) {
+            store.abortCheckpoint(checkpoint);
+        } else {
+            SegmentFile file = Stores.writeFile(checkpoint);
+            store.finishCheckpoint(checkpoint, file);
+            assertThat(store.getFiles()).hasSizeLessThanOrEqualTo(2).endsWith(file);
+            RangeStore reopened = RangeStore.open(checkpointVersion.getInterval(), store.getFiles());
+            assertThat(reopened.getVersion().computeDigest()).isEqualTo(checkpointVersion.computeDigest());
+        }
+        checkpoint = null;
+    }
+
+    private void splitRange() {
+        long atId = (chunks[random.nextInt(chunks.length)] + random.nextInt(2)) << 16;
+        IdInterval interval = store.getVersion().getInterval();
+        if (atId <= interval.firstId() || atId > interval.lastId() || random.nextBoolean()) {
+            return;
+        }
+        RangeStore right = store.splitOff(atId);
+        ReferenceModel rightModel = model.slice(new IdInterval(atId, interval.lastId()));
+        model = model.slice(new IdInterval(interval.firstId(), atId - 1));
+        checkContent(store.getVersion(), model);
+        checkContent(right.getVersion(), rightModel);
+        if (rightModel.knownUsers.getLongCardinality() > model.knownUsers.getLongCardinality()) {
+            store = right;
+            model = rightModel;
+            checkpoint = null;
+        }
+    }
+
+    private void saveTag() {
+        String tag = pick(TAGS);
+        Expression expression = generateExpression(2);
+        model.tags.put(tag, model.evaluate(expression));
+        assertThat(store.saveTag(tag, Plan.compile(expression)))
+                .isEqualTo(model.getMembers(tag).getLongCardinality());
+    }
+
+    private void checkContent(RangeVersion version, ReferenceModel expected) {
+        RangeStore rebuilt = RangeStore.open(version.getInterval(), List.of());
+        for (String tag : TAGS) {
+            long[] members = expected.getMembers(tag).toArray();
+            assertThat(version.hasTag(tag)).isEqualTo(expected.tags.containsKey(tag));
+            assertThat(Plan.compile(new Expression.Tag(tag)).selectAll(version)).isEqualTo(IdSet.of(members));
+            if (version.hasTag(tag)) {
+                Stores.apply(rebuilt, Kind.ADD, tag, members);
+            }
+        }
+        Stores.apply(rebuilt, Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, expected.knownUsers.toArray());
+        assertThat(version.computeDigest()).isEqualTo(rebuilt.getVersion().computeDigest());
+    }
+
+    private void checkQueries(RangeVersion version, ReferenceModel expected) {
+        String prefix = pick(PREFIXES);
+        List<String> tags = expected.listTags(prefix);
+        assertThat(version.listTags(prefix, null, 100)).isEqualTo(tags);
+        assertThat(version.hasTagWithPrefix(prefix)).isEqualTo(!tags.isEmpty());
+
+        IdInterval interval = random.nextInt(6) == 0 ? generateInterval() : IdInterval.ALL;
+        List<Expression> expressions = List.of(generateExpression(3), generateExpression(2), generateExpression(1));
+        List<Plan> plans = expressions.stream().map(Plan::compile).toList();
+        List<Roaring64NavigableMap> results = expressions.stream()
+                .map(expression -> ReferenceModel.clip(expected.evaluate(expression), interval))
+                .toList();
+        long[] counts = evaluator.countAll(plans, version, interval);
+        long[][] overlaps = evaluator.countOverlaps(plans, version, interval);
+        for (int index = 0; index < plans.size(); index++) {
+            assertThat(evaluator.count(plans.get(index), version, interval))
+                    .as("%s", expressions.get(index))
+                    .isEqualTo(results.get(index).getLongCardinality())
+                    .isEqualTo(counts[index]);
+            assertThat(overlaps[0][index])
+                    .isEqualTo(ReferenceModel.intersect(results.getFirst(), results.get(index))
+                            .getLongCardinality())
+                    .isEqualTo(overlaps[index][0]);
+        }
+
+        Roaring64NavigableMap result = results.getLast();
+        TagCounts page =
+                evaluator.countTags(evaluator.materialize(plans.getLast(), version, interval), prefix, null, 100);
+        assertThat(page.tags()).isEqualTo(tags);
+        assertThat(page.counts())
+                .isEqualTo(tags.stream()
+                        .mapToLong(tag -> ReferenceModel.intersect(result, expected.getMembers(tag))
+                                .getLongCardinality())
+                        .toArray());
+
+        long[] ids = result.toArray();
+        int limit = 1 + random.nextInt(ids.length + 2);
+        Selection selection = evaluator.select(plans.getLast(), version, interval, limit, Integer.MAX_VALUE);
+        assertThat(selection.ids()).isEqualTo(IdSet.of(Arrays.copyOf(ids, Math.min(limit, ids.length))));
+        assertThat(selection.nextId()).isEqualTo(limit < ids.length ? ids[limit] : null);
+    }
+
+    private IdInterval generateInterval() {
+        long[] bounds = LongStream.generate(() -> (chunks[random.nextInt(chunks.length)] << 16)
+                        + pick(List.of(0, 1, 63, 64, 65_535, random.nextInt(65_536))))
+                .limit(2)
+                .sorted()
+                .toArray();
+        return new IdInterval(bounds[0], bounds[1] - random.nextInt(2));
+    }
+
+    private Expression generateExpression(int depth) {
+        return switch (depth == 0 ? 0 : random.nextInt(10)) {
+            case 0 -> random.nextInt(20) == 0 ? new Expression.All() : new Expression.Tag(pick(TAGS));
+            case 1, 2 -> new Expression.Not(generateExpression(depth - 1));
+            case 3, 4, 5 -> new Expression.And(generateOperands(depth, false));
+            case 6, 7 -> new Expression.Or(generateOperands(depth, true));
+            case 8 -> new Expression.Xor(generateOperands(depth, false));
+            default -> new Expression.AtLeast(1 + random.nextInt(5), generateOperands(depth, true));
+        };
+    }
+
+    private List<Expression> generateOperands(int depth, boolean allowsPatterns) {
+        return Stream.generate(() -> allowsPatterns && random.nextInt(6) == 0
+                        ? new Expression.Pattern(pick(PREFIXES))
+                        : generateExpression(random.nextInt(depth)))
+                .limit(2 + random.nextInt(3))
+                .toList();
+    }
+
+    private <T> T pick(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

@@ -1,0 +1,110 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.UpdateBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** The tags of a range as library bitmaps, with every operation written the obvious way. */
+final class ReferenceModel {
+    final NavigableMap<String, Roaring64NavigableMap> tags = new TreeMap<>(TagNames.ORDER);
+    Roaring64NavigableMap knownUsers = new Roaring64NavigableMap();
+
+    /** Bitmaps are never changed in place, so copies of the model share them. */
+    ReferenceModel slice(IdInterval interval) {
+        ReferenceModel copy = new ReferenceModel();
+        tags.forEach((tag, members) -> copy.tags.put(tag, clip(members, interval)));
+        copy.knownUsers = clip(knownUsers, interval);
+        return copy;
+    }
+
+    void apply(UpdateBatch.Kind kind, String tag, long[] userIds) {
+        Roaring64NavigableMap ids = Roaring64NavigableMap.bitmapOf(userIds);
+        switch (kind) {
+            case ADD -> {
+                tags.put(tag, unite(getMembers(tag), ids));
+                knownUsers = unite(knownUsers, ids);
+            }
+            case REMOVE -> tags.computeIfPresent(tag, (_, members) -> subtract(members, ids));
+            case CLEAR -> tags.put(tag, new Roaring64NavigableMap());
+            case DROP -> tags.remove(tag);
+            case DELETE_USERS -> {
+                tags.replaceAll((_, members) -> subtract(members, ids));
+                knownUsers = subtract(knownUsers, ids);
+            }
+            case ADD_KNOWN_USERS -> knownUsers = unite(knownUsers, ids);
+        }
+    }
+
+    Roaring64NavigableMap getMembers(String tag) {
+        return tags.getOrDefault(tag, new Roaring64NavigableMap());
+    }
+
+    List<String> listTags(String prefix) {
+        return tags.keySet().stream().filter(tag -> tag.startsWith(prefix)).toList();
+    }
+
+    Roaring64NavigableMap evaluate(Expression expression) {
+        List<Roaring64NavigableMap> operands = expression.getChildren().stream()
+                .flatMap(child -> child instanceof Expression.Pattern pattern
+                        ? listTags(pattern.prefix()).stream().map(this::getMembers)
+                        : Stream.of(evaluate(child)))
+                .toList();
+        return switch (expression) {
+            case Expression.Tag tag -> getMembers(tag.name());
+            case Expression.All _ -> knownUsers;
+            case Expression.Not _ -> subtract(knownUsers, operands.getFirst());
+            case Expression.And _ -> selectAtLeast(operands.size(), operands);
+            case Expression.Or _ -> selectAtLeast(1, operands);
+            case Expression.AtLeast atLeast -> selectAtLeast(atLeast.threshold(), operands);
+            case Expression.Xor _ ->
+                operands.stream()
+                        .reduce((left, right) -> subtract(unite(left, right), intersect(left, right)))
+                        .orElseThrow();
+            case Expression.Pattern _ -> throw new IllegalArgumentException("a pattern is not an expression");
+        };
+    }
+
+    static Roaring64NavigableMap clip(Roaring64NavigableMap members, IdInterval interval) {
+        return interval.equals(IdInterval.ALL)
+                ? members
+                : Roaring64NavigableMap.bitmapOf(Arrays.stream(members.toArray())
+                        .filter(interval::contains)
+                        .toArray());
+    }
+
+    static Roaring64NavigableMap intersect(Roaring64NavigableMap left, Roaring64NavigableMap right) {
+        return subtract(left, subtract(left, right));
+    }
+
+    private static Roaring64NavigableMap selectAtLeast(int threshold, List<Roaring64NavigableMap> operands) {
+        Roaring64NavigableMap[] atLeast = new Roaring64NavigableMap[threshold];
+        Arrays.setAll(atLeast, _ -> new Roaring64NavigableMap());
+        for (Roaring64NavigableMap operand : operands) {
+            for (int index = threshold - 1; index >= 0; index--) {
+                atLeast[index] = unite(atLeast[index], index == 0 ? operand : intersect(atLeast[index - 1], operand));
+            }
+        }
+        return atLeast[threshold - 1];
+    }
+
+    private static Roaring64NavigableMap unite(Roaring64NavigableMap left, Roaring64NavigableMap right) {
+        Roaring64NavigableMap result = new Roaring64NavigableMap();
+        result.or(left);
+        result.or(right);
+        return result;
+    }
+
+    private static Roaring64NavigableMap subtract(Roaring64NavigableMap left, Roaring64NavigableMap right) {
+        Roaring64NavigableMap result = new Roaring64NavigableMap();
+        result.or(left);
+        result.andNot(right);
+        return result;
+    }
+}
