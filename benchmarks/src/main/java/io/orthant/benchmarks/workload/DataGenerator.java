@@ -201,7 +201,7 @@ public final class DataGenerator {
     private int generateBlock(int rank, int chunk, int from, int to, char[] values, int count) {
         float gapScale = gapScales[getParameterIndex(rank, chunk)];
         long state = getBlockSeed(rank, chunk, from);
-        long value = from - 1;
+        long value = from - 1L;
         while (true) {
             state += Randomness.INCREMENT;
             value += 1 + (long) (Randomness.drawExponential(state) * gapScale);
