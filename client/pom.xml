@@ -11,10 +11,14 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <compiler.modules>--add-modules=java.net.http</compiler.modules>
+    <compiler.modules>--add-modules=java.base</compiler.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

@@ -10,6 +10,7 @@ import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.client.api.UpdateResponse;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -137,6 +138,10 @@ final class Bodies {
             throw new OrthantException(ErrorCode.INTERNAL, "the response is not a count", e);
         }
         return parse(body, CountResponse.class);
+    }
+
+    static long parseUpdateCount(byte[] body) {
+        return parse(body, UpdateResponse.class).updateCount();
     }
 
     static OrthantException parseError(URI url, int status, byte[] body) {

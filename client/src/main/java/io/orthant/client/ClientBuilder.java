@@ -120,7 +120,11 @@ public final class ClientBuilder {
         try {
             URI parsed = new URI(url.strip().replaceFirst("/+$", ""));
             boolean isHttp = "http".equals(parsed.getScheme()) || "https".equals(parsed.getScheme());
-            if (isHttp && parsed.getHost() != null && parsed.getQuery() == null && parsed.getPort() <= 0xFFFF) {
+            if (isHttp
+                    && parsed.getHost() != null
+                    && parsed.getQuery() == null
+                    && parsed.getUserInfo() == null
+                    && parsed.getPort() <= 0xFFFF) {
                 return parsed;
             }
         } catch (URISyntaxException e) {

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,12 +47,12 @@ final class EndpointPool {
         return chosen != null ? chosen : scan(others, index, excluded, false);
     }
 
-    /** Returns a healthy endpoint from all known nodes in turn, to spread bulk transfers. */
-    @Nullable
+    /** Returns all known nodes in turn, healthy ones if possible, to spread bulk transfers. */
     Endpoint chooseAny() {
         List<Endpoint> all = new ArrayList<>(configured);
         all.addAll(discovered);
-        return scan(all, turn.getAndIncrement() & Integer.MAX_VALUE, List.of(), true);
+        int index = turn.getAndIncrement() & Integer.MAX_VALUE;
+        return Objects.requireNonNullElse(scan(all, index, List.of(), true), all.get(index % all.size()));
     }
 
     /** Returns the known endpoints among {@code urls}, in that order. */

@@ -1,108 +1,154 @@
 package io.orthant.client;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one request to one node. Every failure is an {@link OrthantException}. */
+/**
+ * Sends one request to one node, with Netty, which takes a fraction of the CPU time of the JDK's HTTP client (see
+ * journal/client.md). Every failure of the node or the network is an {@link OrthantException}.
+ */
 final class HttpTransport implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    /** Large enough that a hand-off to the event loop is cheap per byte. */
+    private static final int UPLOAD_CHUNK_BYTES = 1 << 18;
 
-    private final HttpClient client;
+    private final ConnectionPool pool;
     private final @Nullable String authorization;
 
     HttpTransport(ClientOptions options) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        if (options.sslContext != null) {
-            builder.sslContext(options.sslContext);
-        }
-        client = builder.build();
+        pool = new ConnectionPool(options.sslContext);
         authorization = options.token == null ? null : "Bearer " + options.token;
     }
 
     /** Returns the body of a 200 response. */
     CompletableFuture<byte[]> send(URI url, Request request, Duration timeout) {
-        HttpRequest.Builder builder = createRequest(url, request.target()).timeout(timeout);
-        byte[] body = request.body();
-        if (body != null) {
-            builder.header("Content-Type", request.contentType()).POST(BodyPublishers.ofByteArray(body));
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        pool.acquire(url).whenComplete((connection, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            try {
+                connection.start(new Connection.Exchange(createRequest(url, request), timeout, null, result));
+            } catch (IllegalArgumentException e) {
+                connection.getChannel().close();
+                result.completeExceptionally(
+                        new OrthantException(ErrorCode.INVALID_REQUEST, "invalid target " + request.target(), e));
+            }
+        });
+        return result;
+    }
+
+    /** Posts a body of any length, and returns the response's body. {@code timeout} limits each wait for the node. */
+    byte[] upload(URI url, String target, InputStream body, Duration timeout) throws IOException {
+        HttpRequest request = addHeaders(
+                url,
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, url.getRawPath() + target),
+                Request.BINARY);
+        HttpUtil.setTransferEncodingChunked(request, true);
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
+        Connection connection = Dispatcher.await(pool.acquire(url));
+        Channel channel = connection.getChannel();
+        try {
+            connection.start(new Connection.Exchange(request, null, null, result));
+            // A node can answer with an error before it has read everything; the connection is then closed.
+            while (chunk.length > 0 && !result.isDone()) {
+                ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
+                chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
+                if (!written.awaitUninterruptibly(timeout.toMillis())) {
+                    throw createStallFailure(url, timeout);
+                }
+                if (!written.isSuccess()) {
+                    return awaitWithin(url, result, timeout);
+                }
+            }
+            channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+            return awaitWithin(url, result, timeout);
+        } finally {
+            channel.close();
         }
-        return client.sendAsync(builder.build(), BodyHandlers.ofByteArray())
-                .handle((response, failure) -> getBody(url, response, failure));
     }
 
-    /** Posts a body of unknown length. Cancelling the result closes the connection. */
-    CompletableFuture<byte[]> upload(URI url, String target, InputStream body) {
-        BodyPublisher publisher = BodyPublishers.ofInputStream(() -> body);
-        HttpRequest request = createRequest(url, target)
-                .header("Content-Type", Request.BINARY)
-                .POST(publisher)
-                .build();
-        return client.sendAsync(request, BodyHandlers.ofByteArray())
-                .handle((response, failure) -> getBody(url, response, failure));
-    }
-
-    /** Returns the body of a 200 response as it arrives. Reading throws if the response is cut short. */
+    /** Returns the body of a 200 response as it arrives. Reading throws if the response stalls or is cut short. */
     InputStream download(URI url, Request request) {
-        HttpRequest post = createRequest(url, request.target())
-                .timeout(request.timeout())
-                .header("Content-Type", request.contentType())
-                .POST(BodyPublishers.ofByteArray(request.body()))
-                .build();
-        HttpResponse<InputStream> response = Dispatcher.await(
-                client.sendAsync(post, BodyHandlers.ofInputStream()).exceptionally(e -> {
-                    throw new OrthantException(ErrorCode.TRANSPORT, url + ": " + e, e);
-                }));
-        if (response.statusCode() == 200) {
-            return response.body();
-        }
-        try (InputStream body = response.body()) {
-            throw Bodies.parseError(url, response.statusCode(), body.readAllBytes());
-        } catch (java.io.IOException e) {
-            throw new OrthantException(ErrorCode.TRANSPORT, url + ": " + e, e);
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        ResponseStream stream = new ResponseStream(result, request.timeout());
+        Connection connection = Dispatcher.await(pool.acquire(url));
+        try {
+            connection.start(new Connection.Exchange(createRequest(url, request), null, stream, result));
+            awaitWithin(url, stream.getOpened(), request.timeout());
+            return stream;
+        } catch (RuntimeException e) {
+            connection.getChannel().close();
+            throw e;
         }
     }
 
     /** Returns whether the request that failed with {@code failure} never reached the node. */
     static boolean isConnectFailure(OrthantException failure) {
-        Throwable cause = failure.getCause();
-        return cause instanceof ConnectException
-                || cause instanceof HttpConnectTimeoutException
-                || cause instanceof SSLHandshakeException;
+        return failure.getCause() instanceof ConnectException;
     }
 
     @Override
     public void close() {
-        // HttpClient has no close method on Java 17; its threads are daemons and end when it is unreachable.
+        pool.close();
     }
 
-    private HttpRequest.Builder createRequest(URI url, String target) {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(url + target));
-        return authorization == null ? builder : builder.header("Authorization", authorization);
+    private HttpRequest createRequest(URI url, Request request) {
+        byte[] body = request.body();
+        String target = url.getRawPath() + request.target();
+        if (body == null) {
+            return addHeaders(
+                    url,
+                    new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target, Unpooled.EMPTY_BUFFER),
+                    null);
+        }
+        HttpRequest post =
+                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.wrappedBuffer(body));
+        HttpUtil.setContentLength(post, body.length);
+        return addHeaders(url, post, request.contentType());
     }
 
-    private static byte[] getBody(URI url, HttpResponse<byte[]> response, @Nullable Throwable failure) {
-        if (failure != null) {
-            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            String reason = cause instanceof ConnectException ? "cannot connect" : String.valueOf(cause);
-            throw new OrthantException(ErrorCode.TRANSPORT, url + ": " + reason, cause);
+    private HttpRequest addHeaders(URI url, HttpRequest request, @Nullable String contentType) {
+        request.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
+        if (contentType != null) {
+            request.headers().add(HttpHeaderNames.CONTENT_TYPE, contentType);
         }
-        if (response.statusCode() != 200) {
-            throw Bodies.parseError(url, response.statusCode(), response.body());
+        if (authorization != null) {
+            request.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
         }
-        return response.body();
+        return request;
+    }
+
+    private static <T> T awaitWithin(URI url, CompletableFuture<T> future, Duration timeout) {
+        return Dispatcher.await(
+                future.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).exceptionally(failure -> {
+                    throw failure instanceof TimeoutException
+                            ? createStallFailure(url, timeout)
+                            : OrthantException.from(failure);
+                }));
+    }
+
+    private static OrthantException createStallFailure(URI url, Duration timeout) {
+        return new OrthantException(ErrorCode.TRANSPORT, url + ": no progress for " + timeout.toMillis() + " ms");
     }
 }

@@ -1,22 +1,18 @@
 package io.orthant.client;
 
 import io.orthant.client.api.ImportFormat;
-import io.orthant.client.api.UpdateResponse;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends imports, spread over all known nodes. */
 final class ImportSender {
+    /** A node reads up to 64 MiB before it writes, and the timeout applies to each of those writes. */
+    private static final int STALL_TIMEOUT_FACTOR = 4;
+
     private final Dispatcher dispatcher;
     private final Duration timeout;
 
@@ -26,56 +22,33 @@ final class ImportSender {
     }
 
     CompletableFuture<Long> importBytes(ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
-        // The server's timeout applies to each part of an import, so the whole request gets a multiple of it.
         Request request = new Request(
-                createTarget(format, tag, replace), Request.BINARY, body, timeout.multipliedBy(4), RequestKind.COMMAND);
-        Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
+                createTarget(format, tag, replace),
+                Request.BINARY,
+                body,
+                timeout.multipliedBy(STALL_TIMEOUT_FACTOR),
+                RequestKind.COMMAND);
         return dispatcher
-                .send(request, endpoint == null ? List.of() : List.of(endpoint))
-                .thenApply(ImportSender::parseUpdateCount);
+                .send(request, List.of(dispatcher.getEndpoints().chooseAny()))
+                .thenApply(Bodies::parseUpdateCount);
     }
 
-    long importStream(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) {
-        Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
-        if (endpoint == null) {
-            endpoint = Objects.requireNonNull(dispatcher.getEndpoints().choose(List.of()));
-        }
+    long importStream(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) throws IOException {
         dispatcher.refreshMembers();
-        MonitoredInput input = new MonitoredInput(body);
-        CompletableFuture<byte[]> response =
-                dispatcher.getTransport().upload(endpoint.url, createTarget(format, tag, replace), input);
+        Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
         try {
-            return parseUpdateCount(awaitWhileProgressing(response, input, endpoint));
+            return Bodies.parseUpdateCount(dispatcher
+                    .getTransport()
+                    .upload(
+                            endpoint.url,
+                            createTarget(format, tag, replace),
+                            body,
+                            timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
         } catch (OrthantException e) {
-            if (input.failure != null) {
-                throw new UncheckedIOException(input.failure);
-            }
             if (e.getCode() == ErrorCode.TRANSPORT) {
                 endpoint.suspect();
             }
             throw e;
-        } finally {
-            response.cancel(true);
-        }
-    }
-
-    private byte[] awaitWhileProgressing(CompletableFuture<byte[]> response, MonitoredInput input, Endpoint endpoint) {
-        long limitNanos = timeout.multipliedBy(4).toNanos();
-        while (true) {
-            try {
-                return response.get(1, TimeUnit.SECONDS);
-            } catch (TimeoutException e) {
-                if (!input.isReading && System.nanoTime() - input.lastReadNanos > limitNanos) {
-                    throw new OrthantException(
-                            ErrorCode.TRANSPORT,
-                            endpoint.url + ": the import made no progress for " + limitNanos / 1_000_000 + " ms");
-                }
-            } catch (ExecutionException e) {
-                throw OrthantException.from(e);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new OrthantException(ErrorCode.INTERNAL, "interrupted during an import", e);
-            }
         }
     }
 
@@ -90,39 +63,5 @@ final class ImportSender {
                 replace ? "replace" : null,
                 "timeout_ms",
                 timeout.toMillis());
-    }
-
-    private static long parseUpdateCount(byte[] body) {
-        return Bodies.parse(body, UpdateResponse.class).updateCount();
-    }
-
-    /** Distinguishes a stalled node from a slow source, and a failed source from a failed connection. */
-    private static final class MonitoredInput extends FilterInputStream {
-        volatile long lastReadNanos = System.nanoTime();
-        volatile boolean isReading;
-        volatile @Nullable IOException failure;
-
-        MonitoredInput(InputStream source) {
-            super(source);
-        }
-
-        @Override
-        public int read(byte[] buffer, int offset, int length) throws IOException {
-            isReading = true;
-            try {
-                return in.read(buffer, offset, length);
-            } catch (IOException e) {
-                failure = e;
-                throw e;
-            } finally {
-                lastReadNanos = System.nanoTime();
-                isReading = false;
-            }
-        }
-
-        @Override
-        public void close() {
-            // The caller owns the source.
-        }
     }
 }

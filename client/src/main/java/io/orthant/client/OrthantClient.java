@@ -17,8 +17,8 @@ import io.orthant.client.api.RangesResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.Update;
-import io.orthant.client.api.UpdateResponse;
 import io.orthant.client.api.UsersResponse;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -210,8 +210,7 @@ public final class OrthantClient implements AutoCloseable {
         byte[] body = Bodies.encodeUpdates(updates, producerId, sequence, attemptTimeout);
         return dispatcher
                 .send(new Request("/v1/updates", Request.JSON, body, options.writeTimeout, RequestKind.UPDATE))
-                .thenApply(
-                        response -> Bodies.parse(response, UpdateResponse.class).updateCount());
+                .thenApply(Bodies::parseUpdateCount);
     }
 
     public Producer createProducer() {
@@ -240,7 +239,8 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     /** Imports a stream of any length in bounded memory. Does not close {@code body}. */
-    public long importData(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) {
+    public long importData(ImportFormat format, @Nullable String tag, boolean replace, InputStream body)
+            throws IOException {
         return importer.importStream(format, tag, replace, body);
     }
 
@@ -310,7 +310,7 @@ public final class OrthantClient implements AutoCloseable {
     public <T> CompletableFuture<T> getAsync(String target, Class<T> responseType) {
         return dispatcher
                 .send(new Request(target, Request.JSON, null, options.queryTimeout, RequestKind.SCAN))
-                .thenApply(body -> Bodies.parse(body, responseType));
+                .thenApplyAsync(body -> Bodies.parse(body, responseType));
     }
 
     /** Posts {@code body} as JSON to any endpoint of the API. It is sent again only if no node has received it. */
@@ -348,7 +348,8 @@ public final class OrthantClient implements AutoCloseable {
 
     private <T> CompletableFuture<T> scan(
             String path, QueryOptions query, Class<T> responseType, Bodies.FieldWriter fields) {
-        return sendQuery(path, RequestKind.SCAN, query, fields).thenApply(body -> Bodies.parse(body, responseType));
+        return sendQuery(path, RequestKind.SCAN, query, fields)
+                .thenApplyAsync(body -> Bodies.parse(body, responseType));
     }
 
     private CompletableFuture<byte[]> sendQuery(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class Producer implements AutoCloseable {
     static final int DEFAULT_MAX_BATCH_PAIRS = 50_000;
 
     private static final int MAX_TAG_BYTES = 256;
+    private static final Pattern INVALID_TAG_PART = Pattern.compile("[\\p{Cc}\\p{Cs}]|^\\p{Z}|\\p{Z}$");
 
     private final Function<List<Update>, CompletableFuture<?>> sender;
     private final int maxBatchPairs;
@@ -92,6 +94,10 @@ public final class Producer implements AutoCloseable {
         if (byteCount == 0 || byteCount > MAX_TAG_BYTES) {
             throw new IllegalArgumentException(
                     "tag must have 1 to " + MAX_TAG_BYTES + " UTF-8 bytes, but has " + byteCount);
+        }
+        if (INVALID_TAG_PART.matcher(normalized).find()) {
+            throw new IllegalArgumentException(
+                    "tag '" + tag + "' has a control character, an unpaired surrogate, or a space at an end");
         }
         return normalized;
     }

@@ -326,7 +326,7 @@ public final class LocalCluster implements AutoCloseable {
                         getNodes().size(),
                         options.jvmOptions(),
                         NodeProcesses.getServerArguments(node.command()));
-                Process child = NodeProcesses.start(command, getLogFile(node.nodeId()), options.isDetached());
+                Process child = NodeProcesses.start(command, getLogFile(node.nodeId()), options);
                 children.put(node.nodeId(), child);
                 nodes.add(node.withProcess(child.pid(), command));
             } else {

@@ -1,6 +1,7 @@
 package io.orthant.cli.cluster;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDetached whether the nodes outlive this process
  * @param serverArguments further arguments of {@code orthant server} by node index; they may include {@code --seeds}
  * @param jvmOptions further options of every node's JVM
+ * @param environment further environment variables of every node
  */
 public record LocalClusterOptions(
         int nodeCount,
@@ -20,7 +22,8 @@ public record LocalClusterOptions(
         boolean isSecure,
         boolean isDetached,
         IntFunction<List<String>> serverArguments,
-        List<String> jvmOptions) {
+        List<String> jvmOptions,
+        Map<String, String> environment) {
     public static final int DEFAULT_BASE_PORT = 7700;
 
     public LocalClusterOptions {
@@ -36,6 +39,18 @@ public record LocalClusterOptions(
         }
     }
 
+    /** Creates options without further environment variables. */
+    public LocalClusterOptions(
+            int nodeCount,
+            int basePort,
+            @Nullable String heap,
+            boolean isSecure,
+            boolean isDetached,
+            IntFunction<List<String>> serverArguments,
+            List<String> jvmOptions) {
+        this(nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, Map.of());
+    }
+
     /** Returns options for nodes on free ports that end with this process. */
     public static LocalClusterOptions ofFreePorts(int nodeCount) {
         return new LocalClusterOptions(
@@ -43,18 +58,27 @@ public record LocalClusterOptions(
     }
 
     public LocalClusterOptions withHeap(String newHeap) {
-        return new LocalClusterOptions(nodeCount, basePort, newHeap, isSecure, isDetached, serverArguments, jvmOptions);
+        return new LocalClusterOptions(
+                nodeCount, basePort, newHeap, isSecure, isDetached, serverArguments, jvmOptions, environment);
+    }
+
+    public LocalClusterOptions withEnvironment(Map<String, String> variables) {
+        return new LocalClusterOptions(
+                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, variables);
     }
 
     public LocalClusterOptions withSecurity() {
-        return new LocalClusterOptions(nodeCount, basePort, heap, true, isDetached, serverArguments, jvmOptions);
+        return new LocalClusterOptions(
+                nodeCount, basePort, heap, true, isDetached, serverArguments, jvmOptions, environment);
     }
 
     public LocalClusterOptions withServerArguments(IntFunction<List<String>> arguments) {
-        return new LocalClusterOptions(nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions);
+        return new LocalClusterOptions(
+                nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions, environment);
     }
 
     public LocalClusterOptions withJvmOptions(List<String> options) {
-        return new LocalClusterOptions(nodeCount, basePort, heap, isSecure, isDetached, serverArguments, options);
+        return new LocalClusterOptions(
+                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, options, environment);
     }
 }

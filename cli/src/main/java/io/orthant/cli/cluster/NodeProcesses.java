@@ -73,18 +73,19 @@ final class NodeProcesses {
         return command.subList(command.indexOf(MAIN_CLASS) + 2, command.size());
     }
 
-    static Process start(List<String> command, Path logFile, boolean isDetached) throws IOException {
+    static Process start(List<String> command, Path logFile, LocalClusterOptions options) throws IOException {
         List<String> launch = new ArrayList<>(command);
         // In a session of its own, a node survives Ctrl-C and the end of the terminal. Both programs keep the pid.
-        if (isDetached) {
+        if (options.isDetached()) {
             launch.addFirst(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
         }
-        Process process = new ProcessBuilder(launch)
-                .redirectInput(new File("/dev/null"))
+        ProcessBuilder builder = new ProcessBuilder(launch);
+        builder.environment().putAll(options.environment());
+        Process process = builder.redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .redirectErrorStream(true)
                 .start();
-        if (!isDetached) {
+        if (!options.isDetached()) {
             Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         }
         return process;

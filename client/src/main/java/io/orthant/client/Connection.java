@@ -1,0 +1,155 @@
+package io.orthant.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection, with one exchange at a time. Its state is confined to the channel's event loop. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    /**
+     * A request and its response.
+     *
+     * @param timeout closes the connection if the exchange has not ended; null if the caller watches its progress
+     * @param stream receives the body of a 200 response instead of {@code result}, if it is not null
+     */
+    record Exchange(
+            HttpRequest request,
+            @Nullable Duration timeout,
+            @Nullable ResponseStream stream,
+            CompletableFuture<byte[]> result) {}
+
+    private final URI url;
+    private final Channel channel;
+    private final Consumer<Connection> pool;
+    private @Nullable Exchange current;
+    private @Nullable Future<?> timer;
+    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private int status;
+    private boolean isKeepAlive;
+    private volatile long idleSinceNanos;
+
+    /** Passes itself to {@code pool} whenever it is ready for another exchange. */
+    Connection(URI url, Channel channel, Consumer<Connection> pool) {
+        this.url = url;
+        this.channel = channel;
+        this.pool = pool;
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    long getIdleNanos() {
+        return System.nanoTime() - idleSinceNanos;
+    }
+
+    /** Starts an exchange. Any thread may call this. */
+    void start(Exchange exchange) {
+        channel.eventLoop().execute(() -> {
+            current = exchange;
+            Duration timeout = exchange.timeout;
+            if (timeout != null) {
+                timer = channel.eventLoop()
+                        .schedule(
+                                () -> fail("no response within " + timeout.toMillis() + " ms", null),
+                                timeout.toNanos(),
+                                TimeUnit.NANOSECONDS);
+            }
+            if (channel.isActive()) {
+                channel.writeAndFlush(exchange.request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+            } else {
+                fail("the connection was closed", null);
+            }
+        });
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        Exchange exchange = current;
+        if (exchange == null || message.decoderResult().isFailure()) {
+            fail("malformed or incomplete response", message.decoderResult().cause());
+            return;
+        }
+        if (message instanceof HttpResponse response) {
+            status = response.status().code();
+            // After an early error, the rest of a streamed request body may still be unsent.
+            isKeepAlive = HttpUtil.isKeepAlive(response) && exchange.timeout != null;
+            body = new ByteArrayOutputStream();
+            if (status == 200 && exchange.stream != null) {
+                exchange.stream.open(channel);
+            }
+        }
+        if (message instanceof HttpContent content) {
+            ByteBuf bytes = content.content();
+            if (status == 200 && exchange.stream != null) {
+                exchange.stream.append(bytes);
+            } else {
+                bytes.readBytes(body, bytes.readableBytes());
+            }
+        }
+        if (message instanceof LastHttpContent) {
+            complete(exchange);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail("the connection was closed before the response was complete", null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause.toString(), cause);
+    }
+
+    private void complete(Exchange exchange) {
+        byte[] bytes = body.toByteArray();
+        reset();
+        if (isKeepAlive) {
+            idleSinceNanos = System.nanoTime();
+            pool.accept(this);
+        } else {
+            channel.close();
+        }
+        if (status == 200) {
+            exchange.result.complete(bytes);
+        } else {
+            exchange.result.completeExceptionally(Bodies.parseError(url, status, bytes));
+        }
+    }
+
+    private void fail(String reason, @Nullable Throwable cause) {
+        Exchange exchange = current;
+        reset();
+        channel.close();
+        if (exchange != null) {
+            exchange.result.completeExceptionally(
+                    new OrthantException(ErrorCode.TRANSPORT, url + ": " + reason, cause));
+        }
+    }
+
+    private void reset() {
+        current = null;
+        body = new ByteArrayOutputStream(0);
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.orthant.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.net.ConnectException;
+import java.net.URI;
+import java.security.NoSuchAlgorithmException;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to nodes and keeps idle ones for reuse. Thread-safe. */
+final class ConnectionPool implements AutoCloseable {
+    /** Daemon threads that all clients share. One handles tens of thousands of requests per second. */
+    private static final EventLoopGroup EVENT_LOOPS = new MultiThreadIoEventLoopGroup(
+            Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2),
+            new DefaultThreadFactory("orthant-client", true),
+            NioIoHandler.newFactory());
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+    private static final int MAX_CHUNK_BYTES = 1 << 16;
+
+    /** Shorter than the idle timeouts of nodes and common proxies, so that no request meets a closing connection. */
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final @Nullable SSLContext sslContext;
+    private final Map<URI, Deque<Connection>> idleConnections = new ConcurrentHashMap<>();
+    private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+    private volatile boolean isClosed;
+
+    /** A null {@code sslContext} means the JDK's default, which is loaded only if a URL needs it. */
+    ConnectionPool(@Nullable SSLContext sslContext) {
+        this.sslContext = sslContext;
+    }
+
+    /** Returns an idle or new connection. A failure has a {@link ConnectException} as its cause. */
+    CompletableFuture<Connection> acquire(URI url) {
+        Deque<Connection> idle = idleConnections.computeIfAbsent(url, key -> new ConcurrentLinkedDeque<>());
+        Connection oldest = idle.peekLast();
+        if (oldest != null && oldest.getIdleNanos() > MAX_IDLE_NANOS && idle.removeLastOccurrence(oldest)) {
+            oldest.getChannel().close();
+        }
+        for (Connection connection = idle.pollFirst(); connection != null; connection = idle.pollFirst()) {
+            if (connection.getChannel().isActive() && connection.getIdleNanos() <= MAX_IDLE_NANOS) {
+                return CompletableFuture.completedFuture(connection);
+            }
+            connection.getChannel().close();
+        }
+        return connect(url, idle);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        channels.forEach(Channel::close);
+    }
+
+    private CompletableFuture<Connection> connect(URI url, Deque<Connection> idle) {
+        boolean isTls = url.getScheme().equals("https");
+        String host = url.getHost().replace("[", "").replace("]", "");
+        int port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;
+        ChannelFuture connected = new Bootstrap()
+                .group(EVENT_LOOPS)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
+                        if (isTls) {
+                            channel.pipeline().addLast(createSslHandler(host, port));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new HttpClientCodec(
+                                                new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
+                                        new Connection(url, channel, idle::addFirst));
+                        channels.add(channel);
+                        channel.closeFuture().addListener(closed -> channels.remove(channel));
+                    }
+                })
+                .connect(host, port);
+        CompletableFuture<Connection> result = new CompletableFuture<>();
+        connected.addListener(done -> {
+            Channel channel = connected.channel();
+            Future<?> ready = connected.isSuccess() && isTls
+                    ? channel.pipeline().get(SslHandler.class).handshakeFuture()
+                    : connected;
+            ready.addListener(ignored -> {
+                if (ready.isSuccess() && !isClosed) {
+                    result.complete(channel.pipeline().get(Connection.class));
+                    return;
+                }
+                if (connected.isSuccess()) {
+                    channel.close();
+                }
+                result.completeExceptionally(createConnectFailure(url, ready.cause()));
+            });
+        });
+        return result;
+    }
+
+    private SslHandler createSslHandler(String host, int port) throws NoSuchAlgorithmException {
+        SSLEngine engine = (sslContext != null ? sslContext : SSLContext.getDefault()).createSSLEngine(host, port);
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        SslHandler handler = new SslHandler(engine);
+        handler.setHandshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+        return handler;
+    }
+
+    private static OrthantException createConnectFailure(URI url, @Nullable Throwable cause) {
+        String reason = cause == null
+                ? "the client is closed"
+                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        return new OrthantException(
+                ErrorCode.TRANSPORT,
+                "cannot connect to " + url + ": " + reason,
+                new ConnectException().initCause(cause));
+    }
+}

@@ -1,0 +1,302 @@
+package io.orthant.client;
+
+import static io.orthant.client.StubNode.respond;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.ExportPlan;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.Json;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.Update;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+@Timeout(60)
+class OrthantClientTest {
+    private static final StubNode.Handler COUNT = respond(200, "{\"count\": 7}");
+    private static final StubNode.Handler UPDATED = respond(200, "{\"update_count\": 1}");
+    private static final StubNode.Handler OVERLOADED = respond(429, "{\"code\": \"overloaded\"}");
+    private static final StubNode.Handler DISCONNECT = (exchange, body) -> exchange.close();
+    private static final StubNode.Handler REJECTED = respond(503, """
+            {"code": "range_unavailable", "detail": "no majority",
+             "failed_ranges": [{"from_id": 65536, "to_id": null, "outcome": "rejected"}]}""");
+    private static final List<Update> UPDATES = List.of(Update.add("a", 1));
+
+    private final List<AutoCloseable> resources = new ArrayList<>();
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void sendsQueryOptionsAndToken() throws IOException {
+        AtomicReference<String> authorization = new AtomicReference<>();
+        StubNode node = startNode((exchange, body) -> {
+            authorization.set(exchange.getRequestHeaders().getFirst("Authorization"));
+            respond(200, "{\"count\": 3, \"unverified_tags\": [\"b\"]}").handle(exchange, body);
+        });
+        OrthantClient client = connect(OrthantClient.builder().token("secret"), node);
+
+        CountResponse response = client.count("a OR b", new QueryOptions(5, 9L, true, Duration.ofSeconds(20)));
+
+        assertThat(response).isEqualTo(new CountResponse(3, List.of("b")));
+        assertThat(authorization).hasValue("Bearer secret");
+        assertThat(Json.MAPPER.readTree(node.bodies.get(0))).isEqualTo(Json.MAPPER.readTree("""
+                {"expression": "a OR b", "from_id": 5, "to_id": 9, "allow_unknown_tags": true, "timeout_ms": 20000}"""));
+    }
+
+    @Test
+    void doesNotRetryAPermanentError() throws IOException {
+        StubNode node = startNode(respond(400, "{\"code\": \"unknown_tag\", \"detail\": \"no tag x\"}"));
+
+        OrthantException failure = catchFailure(() -> connect(node).count("x"));
+
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.UNKNOWN_TAG);
+        assertThat(failure.getDetail()).isEqualTo("no tag x");
+        assertThat(node.bodies).hasSize(1);
+    }
+
+    @Test
+    void answersEveryCountWhileANodeIsPausedAndStopsUsingIt() throws IOException {
+        StubNode paused = startNode(StubNode.PAUSED);
+        OrthantClient client = connect(paused, startNode(COUNT));
+
+        // More late requests at once than the hedge budget allows.
+        List<CompletableFuture<CountResponse>> counts = IntStream.range(0, 100)
+                .mapToObj(index -> client.countAsync("a"))
+                .toList();
+        assertThat(counts).allSatisfy(count -> assertThat(count.join().count()).isEqualTo(7));
+        long hedgeCount = client.getHedgeCount();
+        for (int index = 0; index < 50; index++) {
+            assertThat(client.count("a")).isEqualTo(7);
+        }
+
+        assertThat(client.getHedgeCount() - hedgeCount).isLessThan(20);
+    }
+
+    @Test
+    void limitsHedgesWhenEveryNodeIsSlow() throws IOException {
+        OrthantClient client = connect(startNode(StubNode.PAUSED), startNode(StubNode.PAUSED));
+        QueryOptions query = QueryOptions.DEFAULT.withTimeout(Duration.ofMillis(400));
+
+        List<CompletableFuture<CountResponse>> counts = IntStream.range(0, 100)
+                .mapToObj(index -> client.countAsync("a", query))
+                .toList();
+
+        assertThat(counts)
+                .allSatisfy(count -> assertThat(catchFailure(() -> Dispatcher.await(count))
+                                .getCode()
+                                .isRetryable())
+                        .isTrue());
+        assertThat(client.getHedgeCount()).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void failsOverToADiscoveredNodeAndReturnsAfterRecovery() throws Exception {
+        StubNode own = startNode(COUNT);
+        own.memberUrls =
+                List.of(own.getUrl(), startNode(respond(200, "{\"count\": 8}")).getUrl());
+        OrthantClient client = connect(own);
+        assertThat(client.count("a")).isIn(7L, 8L);
+
+        own.handler = StubNode.PAUSED;
+        assertThat(client.count("a")).isEqualTo(8);
+
+        own.handler = COUNT;
+        while (client.count("a") != 7) {
+            Thread.sleep(20);
+        }
+    }
+
+    @Test
+    void reportsFailedRangesAfterThreeRefusals() throws IOException {
+        StubNode node = startNode(REJECTED);
+
+        OrthantException failure = catchFailure(() -> connect(node).count("a"));
+
+        assertThat(failure.getFailedRanges()).extracting(FailedRange::fromId).containsExactly(65_536L);
+        assertThat(node.bodies).hasSize(3);
+    }
+
+    @Test
+    void repeatsProducerIdAndSequenceThroughAnotherNode() throws IOException {
+        StubNode paused = startNode(StubNode.PAUSED);
+        StubNode healthy = startNode(UPDATED);
+        OrthantClient client = connect(paused, healthy);
+
+        while (paused.bodies.isEmpty() || healthy.bodies.size() < 2) {
+            assertThat(client.update(UPDATES)).isEqualTo(1);
+        }
+
+        assertThat(healthy.bodies).containsAll(paused.bodies);
+        JsonNode first = Json.MAPPER.readTree(healthy.bodies.get(0));
+        JsonNode second = Json.MAPPER.readTree(healthy.bodies.get(1));
+        assertThat(second.get("producer_id")).isEqualTo(first.get("producer_id"));
+        assertThat(second.get("sequence").asLong())
+                .isEqualTo(first.get("sequence").asLong() + 1);
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeIfAnEarlierAttemptMayHaveApplied() throws IOException {
+        StubNode node = startNode(null);
+        node.handler = (exchange, body) -> (node.bodies.size() == 1
+                        ? DISCONNECT
+                        : node.bodies.size() == 2 ? REJECTED : OVERLOADED)
+                .handle(exchange, body);
+        OrthantClient client = connect(OrthantClient.builder().writeTimeout(Duration.ofSeconds(2)), node);
+
+        OrthantException failure = catchFailure(() -> client.update(UPDATES));
+
+        assertThat(failure.getFailedRanges())
+                .containsExactly(new FailedRange(65_536, null, FailedRange.Outcome.UNKNOWN));
+    }
+
+    @Test
+    void repeatsASaveOnlyIfNothingWasApplied() throws IOException {
+        StubNode node = startNode(null);
+        node.handler = (exchange, body) -> (node.bodies.size() == 1 ? OVERLOADED : DISCONNECT).handle(exchange, body);
+
+        OrthantException failure = catchFailure(() -> connect(node).saveTag("a", "a XOR b"));
+
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.TRANSPORT);
+        assertThat(node.bodies).hasSize(2);
+    }
+
+    @Test
+    void exportsPartsInOrderFromAnyLiveReplica() throws IOException {
+        long[] userIds = {0, 9_999, 10_000, 10_007, 70_000, 1L << 32, (1L << 53) + 1, Long.MAX_VALUE};
+        StubNode broken = startNode(DISCONNECT);
+        StubNode node = startNode(null);
+        node.memberUrls = List.of(broken.getUrl());
+        List<String> urls = List.of(broken.getUrl(), node.getUrl());
+        ExportPlan plan = new ExportPlan(
+                userIds.length,
+                List.of(new ExportPlan.Part(0, 65_536L, urls), new ExportPlan.Part(65_536, null, urls)));
+        node.handler = (exchange, body) -> {
+            if (exchange.getRequestURI().getPath().endsWith("plan")) {
+                StubNode.send(exchange, 200, Json.MAPPER.writeValueAsBytes(plan));
+                return;
+            }
+            boolean isFirstPart = body.contains("to_id");
+            Roaring64NavigableMap part = Roaring64NavigableMap.bitmapOf(LongStream.of(userIds)
+                    .filter(id -> id < 65_536 == isFirstPart)
+                    .toArray());
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            part.serializePortable(new DataOutputStream(bytes));
+            StubNode.send(exchange, 200, bytes.toByteArray());
+        };
+        Export export = connect(node).export("a", QueryOptions.DEFAULT);
+
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        assertThat(export.writeTo(text, ExportFormat.TEXT)).isEqualTo(userIds.length);
+
+        assertThat(text.toString(StandardCharsets.US_ASCII)
+                        .lines()
+                        .mapToLong(Long::parseLong)
+                        .toArray())
+                .isEqualTo(userIds);
+        assertThat(export.toBitmap().toArray()).isEqualTo(userIds);
+        assertThat(broken.bodies).isNotEmpty();
+    }
+
+    @Test
+    void streamsAnExportAndDetectsTruncation() throws IOException {
+        byte[] content = "1\n".repeat(2_000_000).getBytes(StandardCharsets.US_ASCII);
+        StubNode node = startNode((exchange, body) -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(content);
+            exchange.getResponseBody().flush();
+            if (body.contains("broken")) {
+                throw new IOException("closes the connection without the last chunk");
+            }
+            exchange.close();
+        });
+        OrthantClient client = connect(node);
+
+        try (InputStream complete = client.openExportStream("a", ExportFormat.TEXT, QueryOptions.DEFAULT);
+                InputStream truncated = client.openExportStream("broken", ExportFormat.TEXT, QueryOptions.DEFAULT)) {
+            assertThat(complete.readAllBytes()).isEqualTo(content);
+            assertThatThrownBy(truncated::readAllBytes)
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("incomplete");
+        }
+    }
+
+    @Test
+    void abortsAnImportWhoseSourceFails() throws IOException {
+        StubNode node = startNode(UPDATED);
+        InputStream source = new InputStream() {
+            private int readCount;
+
+            @Override
+            public int read() throws IOException {
+                if (++readCount > 1_000_000) {
+                    throw new IOException("bad sector");
+                }
+                return '1';
+            }
+
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                if (length > 0) {
+                    buffer[offset] = (byte) read();
+                }
+                return Math.min(1, length);
+            }
+        };
+
+        assertThatThrownBy(() -> connect(node).importData(ImportFormat.IDS, "a", false, source))
+                .hasMessage("bad sector");
+        assertThat(node.bodies).isEmpty();
+    }
+
+    @Test
+    void refusesInvalidSettingsWithoutPrintingTheToken() {
+        assertThatThrownBy(() -> OrthantClient.connect("localhost:7700")).hasMessageContaining("http://HOST:PORT");
+        assertThatThrownBy(() -> OrthantClient.builder().token("secret\n")).hasMessageNotContaining("secret");
+    }
+
+    private StubNode startNode(StubNode.Handler handler) throws IOException {
+        StubNode node = new StubNode(handler);
+        resources.add(node);
+        return node;
+    }
+
+    private OrthantClient connect(StubNode... nodes) {
+        return connect(OrthantClient.builder().queryTimeout(Duration.ofSeconds(20)), nodes);
+    }
+
+    private OrthantClient connect(ClientBuilder builder, StubNode... nodes) {
+        OrthantClient client =
+                builder.urls(Stream.of(nodes).map(StubNode::getUrl).toList()).build();
+        resources.add(client);
+        return client;
+    }
+
+    private static OrthantException catchFailure(Runnable action) {
+        return catchThrowableOfType(OrthantException.class, action::run);
+    }
+}
