@@ -1,13 +1,12 @@
 package io.orthant.raft;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.raft.RaftMessage.Append;
 import io.orthant.raft.RaftMessage.AppendAccepted;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RaftNodeTest {
     private final TestGroup group = new TestGroup();
@@ -15,7 +14,8 @@ class RaftNodeTest {
     @Test
     void acknowledgesOnlyAfterAMajorityHasFsyncedTheCommitIndex() {
         Leader leader = group.elect(1);
-        group.dropFilter = packet -> packet.message() instanceof Append append && append.entries().isEmpty();
+        group.dropFilter = packet ->
+                packet.message() instanceof Append append && append.entries().isEmpty();
         long index = group.append(leader);
         assertThat(group.getNode(1).getCommitIndex()).isEqualTo(index);
         assertThat(leader.getAcknowledgedIndex()).isLessThan(index);
@@ -102,14 +102,16 @@ class RaftNodeTest {
 
         group.isolatedIds.clear();
         group.isolatedIds.add(1);
-        assertThat(group.getNode(4).getLog().getLatestConfiguration().hasVoter(4)).isFalse();
+        assertThat(group.getNode(4).getLog().getLatestConfiguration().hasVoter(4))
+                .isFalse();
         assertThat(group.elect(2).hasCommittedOwnTerm()).isTrue();
     }
 
     @Test
     void configurationChangeWaitsForTheAcknowledgementOfThePreviousOne() {
         Leader leader = group.elect(1);
-        group.dropFilter = packet -> packet.message() instanceof Append append && append.entries().isEmpty();
+        group.dropFilter = packet ->
+                packet.message() instanceof Append append && append.entries().isEmpty();
         long index = leader.append(TestGroup.THREE_VOTERS.withLearner("n4"), new byte[0]);
         group.settle();
         assertThat(group.getNode(1).getCommitIndex()).isEqualTo(index);

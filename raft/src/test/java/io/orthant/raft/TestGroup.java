@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A group whose messages, fsyncs and ticks happen only when a test asks for them. */
 final class TestGroup {
@@ -104,7 +104,8 @@ final class TestGroup {
                 int replicaId = node.getReplicaId();
                 node.flush();
                 Optional.ofNullable(node.beginWrite()).ifPresent(pendingWrites.get(replicaId)::add);
-                while (!stalledDiskIds.contains(replicaId) && !pendingWrites.get(replicaId).isEmpty()) {
+                while (!stalledDiskIds.contains(replicaId)
+                        && !pendingWrites.get(replicaId).isEmpty()) {
                     finishOneWrite(replicaId);
                     isBusy = true;
                 }

@@ -78,8 +78,8 @@ final class BatchSender {
         }
         return (durablePosition == null
                         ? "a part of the input may be imported"
-                        : "the input through " + durablePosition + " (" + durableCount
-                                + " pairs) is imported, and a part of the rest may be")
+                        : durableCount + " pairs are imported, among them all through " + durablePosition
+                                + ", and more may be")
                 + "; repeating the import is safe";
     }
 

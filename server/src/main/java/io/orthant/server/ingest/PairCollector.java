@@ -1,75 +1,64 @@
 package io.orthant.server.ingest;
 
-import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * Groups rows by tag into batches. Updates of different tags commute, so only the order within each tag is kept: a change
  * between add and remove ends the tag's current update.
  */
 final class PairCollector {
-    /** An ID takes 8 bytes here, and 2 to 5 once encoded. */
+    /** A row takes 20 bytes here, and 2 to 5 once encoded. */
     private static final int MAX_ROW_COUNT = ImportBatch.TARGET_BYTES / 4;
 
-    /** Bounds the tag table when nearly every row has a new tag; each entry takes about 200 bytes beside its name. */
+    /** Holds about 60,000 tags of ordinary length; an input with more starts a new table at each batch. */
     private static final int MAX_TABLE_BYTES = 8 << 20;
-
-    private static final int TABLE_ENTRY_BYTES = 200;
-
-    /** The IDs that one tag has collected for its current update. */
-    static final class TagRows {
-        private final byte[] utf8Tag;
-        private Kind kind = Kind.ADD;
-        private long[] userIds = new long[2];
-        private int count;
-
-        private TagRows(String tag) {
-            utf8Tag = tag.getBytes(StandardCharsets.UTF_8);
-        }
-    }
 
     private final TableLayout layout;
     private final ImportBatch.Sink sink;
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
+    private TagTable tags = new TagTable();
+    private int[] tagNumbers = new int[1024];
 
-    /** Keyed by every spelling seen; spellings with the same normal form share their value. */
-    private final Map<String, TagRows> rowsByTag = new LinkedHashMap<>();
+    /** The ID of a removal is stored as its complement, which is negative. */
+    private long[] signedIds = new long[tagNumbers.length];
 
-    private int tableBytes;
+    private long[] groupedIds = new long[0];
     private int rowCount;
+
+    /** The rows and kinds in {@code updates}. */
+    private int encodedCount;
+
     private boolean hasAdds;
     private boolean hasRemoves;
+
+    /** The last line up to which all rows have been passed to the sink. */
+    private long flushedLineNumber;
 
     PairCollector(TableLayout layout, ImportBatch.Sink sink) {
         this.layout = layout;
         this.sink = sink;
     }
 
-    /** @throws IllegalArgumentException if {@code tag} is not a valid name */
-    void addRow(Kind kind, String tag, long userId, long lineNumber) {
-        TagRows rows = rowsByTag.get(tag);
-        if (rows == null) {
-            rows = rowsByTag.computeIfAbsent(TagNames.normalize(tag), TagRows::new);
-            rowsByTag.put(tag, rows);
-            tableBytes += TABLE_ENTRY_BYTES + 3 * tag.length();
+    /**
+     * Returns a number for the next call of {@link #addRow}.
+     *
+     * @throws IllegalArgumentException if the characters are not a valid tag name
+     */
+    int internTag(char[] buffer, int start, int end) {
+        return tags.internTag(buffer, start, end);
+    }
+
+    void addRow(Kind kind, int tagNumber, long userId, long lineNumber) {
+        if (rowCount == tagNumbers.length) {
+            tagNumbers = Arrays.copyOf(tagNumbers, rowCount * 2);
+            signedIds = Arrays.copyOf(signedIds, rowCount * 2);
         }
-        if (rows.kind != kind) {
-            appendUpdate(rows);
-            rows.kind = kind;
-        }
-        if (rows.count == rows.userIds.length) {
-            rows.userIds = Arrays.copyOf(rows.userIds, rows.count * 2);
-        }
-        rows.userIds[rows.count++] = userId;
-        if (++rowCount == MAX_ROW_COUNT
-                || tableBytes > MAX_TABLE_BYTES
-                || updates.getByteCount() > ImportBatch.TARGET_BYTES) {
-            flushBatch(lineNumber);
+        tagNumbers[rowCount] = tagNumber;
+        signedIds[rowCount] = kind == Kind.ADD ? userId : ~userId;
+        if (++rowCount == MAX_ROW_COUNT || tags.getByteCount() > MAX_TABLE_BYTES) {
+            flushRows(lineNumber);
         }
     }
 
@@ -79,25 +68,68 @@ final class PairCollector {
         hasAdds = true;
     }
 
-    void flushBatch(long lineNumber) {
-        rowsByTag.values().forEach(this::appendUpdate);
-        if (!updates.isEmpty()) {
-            sink.acceptBatch(
-                    new ImportBatch(updates.build(), rowCount, hasAdds, hasRemoves, layout.describeRow(lineNumber)));
+    /** Passes all rows, the last of which is in {@code lineNumber}, to the sink. */
+    void flushRows(long lineNumber) {
+        int[] ends = groupRowsByTag();
+        int start = 0;
+        for (int tagNumber = 0; tagNumber < ends.length; tagNumber++) {
+            while (start < ends[tagNumber]) {
+                if (updates.getByteCount() > ImportBatch.TARGET_BYTES) {
+                    sendBatch();
+                }
+                start = appendUpdate(tags.getUtf8Name(tagNumber), start, ends[tagNumber]);
+            }
         }
-        rowsByTag.clear();
-        tableBytes = 0;
+        flushedLineNumber = lineNumber;
+        if (!updates.isEmpty()) {
+            sendBatch();
+        }
         rowCount = 0;
-        hasAdds = false;
-        hasRemoves = false;
+        if (tags.getByteCount() > MAX_TABLE_BYTES) {
+            tags = new TagTable();
+        }
     }
 
-    private void appendUpdate(TagRows rows) {
-        if (rows.count > 0) {
-            updates.append(rows.kind, rows.utf8Tag, rows.userIds, rows.count);
-            rows.count = 0;
-            hasAdds |= rows.kind == Kind.ADD;
-            hasRemoves |= rows.kind == Kind.REMOVE;
+    /** Fills {@code groupedIds} by a stable counting sort, and returns where each tag's rows end in it. */
+    private int[] groupRowsByTag() {
+        if (groupedIds.length < rowCount) {
+            groupedIds = new long[rowCount];
         }
+        int[] offsets = new int[tags.getTagCount()];
+        for (int row = 0; row < rowCount; row++) {
+            offsets[tagNumbers[row]]++;
+        }
+        int total = 0;
+        for (int tagNumber = 0; tagNumber < offsets.length; tagNumber++) {
+            total += offsets[tagNumber];
+            offsets[tagNumber] = total - offsets[tagNumber];
+        }
+        for (int row = 0; row < rowCount; row++) {
+            groupedIds[offsets[tagNumbers[row]]++] = signedIds[row];
+        }
+        return offsets;
+    }
+
+    /** Encodes the rows from {@code start} that have the same kind, and returns where they end. */
+    private int appendUpdate(byte[] utf8Tag, int start, int end) {
+        boolean isAdd = groupedIds[start] >= 0;
+        // The rows have left signedIds, so it serves as scratch space.
+        int count = 0;
+        for (; start + count < end && (groupedIds[start + count] >= 0) == isAdd; count++) {
+            signedIds[count] = isAdd ? groupedIds[start + count] : ~groupedIds[start + count];
+        }
+        updates.append(isAdd ? Kind.ADD : Kind.REMOVE, utf8Tag, signedIds, count);
+        encodedCount += count;
+        hasAdds |= isAdd;
+        hasRemoves |= !isAdd;
+        return start + count;
+    }
+
+    private void sendBatch() {
+        sink.acceptBatch(new ImportBatch(
+                updates.build(), encodedCount, hasAdds, hasRemoves, layout.describeRow(flushedLineNumber)));
+        encodedCount = 0;
+        hasAdds = false;
+        hasRemoves = false;
     }
 }

@@ -34,6 +34,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** What the decoder substitutes for bytes that are not UTF-8. Finding it in a field gives the exact line. */
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
+    private static final String NOT_UTF8 = "is not valid UTF-8; save the file as UTF-8";
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** Any number of this many digits fits a long, and needs no overflow check. */
@@ -46,11 +47,12 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private final TableLayout layout;
     private final @Nullable String tagParameter;
+    private final char[] tagParameterChars;
     private final PairCollector collector;
 
     private long userId;
     private String userIdText = "";
-    private String tag = "";
+    private int tagNumber;
     private String op = "";
     private @Nullable String rowError;
     private boolean isBlank;
@@ -59,6 +61,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     private TableImportReader(TableLayout layout, @Nullable String tagParameter, ImportBatch.Sink sink) {
         this.layout = layout;
         this.tagParameter = tagParameter;
+        tagParameterChars = tagParameter == null ? new char[0] : tagParameter.toCharArray();
         collector = new PairCollector(layout, sink);
     }
 
@@ -121,7 +124,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (!hasEnded) {
             throw createRowError(lineNumber, "a quote is opened and never closed");
         }
-        collector.flushBatch(lineNumber - 1);
+        collector.flushRows(lineNumber - 1);
     }
 
     private long getLineNumber() {
@@ -132,7 +135,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     protected void handleBegin(long startingLineNumber) {
         userId = -1;
         userIdText = "";
-        tag = tagParameter == null ? "" : tagParameter;
+        tagNumber = -1;
         op = "";
         rowError = null;
         isBlank = true;
@@ -166,10 +169,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
             userId = parseDigits(buffer, start, end);
             userIdText = userId < 0 ? new String(buffer, start, end - start) : "";
         } else if (column == layout.tagColumn()) {
-            tag = new String(buffer, start, end - start);
-            if (!isQuoted && buffer[start] == '"') {
-                rowError = "tag " + TagNames.describe(tag) + " has a space before its opening quote; remove the space";
-            }
+            readTag(buffer, start, end);
         } else if (column == layout.opColumn()) {
             op = new String(buffer, start, end - start);
         } else if (column >= layout.columnCount() && rowError == null) {
@@ -195,13 +195,25 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else {
             throw createRowError(lineNumber, "op is " + TagNames.describe(op) + "; expected add or remove");
         }
-        if (tagParameter == null) {
-            checkEncoding("tag", tag, lineNumber);
+        if (tagParameter != null) {
+            tagNumber = collector.internTag(tagParameterChars, 0, tagParameterChars.length);
+        } else if (tagNumber < 0) {
+            throw createRowError(lineNumber, "tag name is empty");
+        }
+        collector.addRow(kind, tagNumber, rowUserId, lineNumber);
+    }
+
+    private void readTag(char[] buffer, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (buffer[index] == REPLACEMENT_CHARACTER) {
+                rowError = "tag " + TagNames.describe(new String(buffer, start, end - start)) + " " + NOT_UTF8;
+                return;
+            }
         }
         try {
-            collector.addRow(kind, tag, rowUserId, lineNumber);
+            tagNumber = collector.internTag(buffer, start, end);
         } catch (IllegalArgumentException e) {
-            throw createRowError(lineNumber, String.valueOf(e.getMessage()));
+            rowError = rowError == null ? e.getMessage() : rowError;
         }
     }
 
@@ -225,7 +237,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (userIdText.isEmpty()) {
             throw createRowError(lineNumber, "user_id is empty");
         }
-        checkEncoding("user_id", userIdText, lineNumber);
+
         if (EXACT_DECIMAL.matcher(userIdText).matches()) {
             return Long.parseLong(userIdText, 0, userIdText.length() - ".0".length(), 10);
         }
@@ -236,19 +248,13 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
             } catch (NumberFormatException e) {
                 cause = "is above the largest ID, " + Long.MAX_VALUE;
             }
+        } else if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            cause = NOT_UTF8;
         } else if (SCIENTIFIC.matcher(userIdText).matches()) {
             cause = "is in scientific notation, so a spreadsheet has probably dropped digits;"
                     + " export the IDs again from their source, with the column formatted as text";
         }
         throw createRowError(lineNumber, "user_id " + TagNames.describe(userIdText) + " " + cause);
-    }
-
-    private void checkEncoding(String column, String value, long lineNumber) throws InvalidImportException {
-        if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            throw createRowError(
-                    lineNumber,
-                    column + " " + TagNames.describe(value) + " is not valid UTF-8; save the file as UTF-8");
-        }
     }
 
     private InvalidImportException createRowError(long lineNumber, String cause) {

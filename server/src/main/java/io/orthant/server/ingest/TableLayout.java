@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
  * @param columnCount the columns up to the last one that has a name
- * @param hasSpacesAroundQuotes whether the start of the input needs the slower parser that accepts {@code 1, "a"}
  * @param isSingleLine whether the input is one line of comma-separated IDs
  */
 record TableLayout(
@@ -25,7 +24,6 @@ record TableLayout(
         int userIdColumn,
         int tagColumn,
         int opColumn,
-        boolean hasSpacesAroundQuotes,
         boolean isSingleLine) {
     static final int ABSENT = -1;
 
@@ -39,7 +37,6 @@ record TableLayout(
     private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
     private static final Pattern STARTS_WITH_NUMBER = Pattern.compile("^[\\h\"]*\\d+[\\h\"]*([,;\t|]|$)");
     private static final Pattern GROUPED_DIGITS = Pattern.compile("[0-9]{1,3}(,[0-9]{3}){1,6}\\s*");
-    private static final Pattern SPACE_AROUND_QUOTE = Pattern.compile("(?m)(^|[,;\t|]) +\"|\" +([,;\t|]|$)");
 
     /**
      * Finds the layout in {@code sample}, the start of the input.
@@ -47,7 +44,6 @@ record TableLayout(
      * @param hasTagParameter whether the request names the tag, which makes the header optional
      */
     static TableLayout findLayout(String sample, boolean hasTagParameter) throws InvalidImportException {
-        boolean hasSpaces = SPACE_AROUND_QUOTE.matcher(sample).find();
         List<String> lines = sample.lines().limit(MAX_HEADER_LINE).toList();
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index);
@@ -62,7 +58,7 @@ record TableLayout(
                 break;
             }
             for (char separator : SEPARATORS.toCharArray()) {
-                TableLayout layout = parseHeader(line, separator, index + 1, hasSpaces, hasTagParameter);
+                TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter);
                 if (layout != null) {
                     return layout;
                 }
@@ -77,7 +73,7 @@ record TableLayout(
             }
             boolean isSingleLine =
                     sample.contains(",") && sample.stripTrailing().lines().count() == 1;
-            return new TableLayout(',', 0, 1, 0, ABSENT, ABSENT, hasSpaces, isSingleLine);
+            return new TableLayout(',', 0, 1, 0, ABSENT, ABSENT, isSingleLine);
         }
         throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
                 + lines.stream()
@@ -93,26 +89,24 @@ record TableLayout(
     }
 
     CsvReader.CsvReaderBuilder createReaderBuilder() {
-        return createReaderBuilder(separator, hasSpacesAroundQuotes);
+        return createReaderBuilder(separator);
     }
 
-    private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator, boolean hasSpacesAroundQuotes) {
+    private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator) {
         return CsvReader.builder()
                 .fieldSeparator(separator)
-                .trimWhitespacesAroundQuotes(hasSpacesAroundQuotes)
+                .trimWhitespacesAroundQuotes(true)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
                 .maxBufferSize(MAX_FIELD_CHARS);
     }
 
     private static @Nullable TableLayout parseHeader(
-            String line, char separator, int lineNumber, boolean hasSpaces, boolean hasTagParameter)
-            throws InvalidImportException {
+            String line, char separator, int lineNumber, boolean hasTagParameter) throws InvalidImportException {
         List<String> names = new ArrayList<>();
         try {
-            for (String field : createReaderBuilder(separator, hasSpaces)
-                    .ofSingleCsvRecord(line)
-                    .getFields()) {
+            for (String field :
+                    createReaderBuilder(separator).ofSingleCsvRecord(line).getFields()) {
                 names.add(NAME_PUNCTUATION.matcher(field).replaceAll("").toLowerCase(Locale.ROOT));
             }
         } catch (CsvParseException e) {
@@ -138,8 +132,7 @@ record TableLayout(
                                     + " has no tag column; add one, or name the tag in the request");
         }
         int opColumn = findColumn(names, lineNumber, "op", "operation");
-        return new TableLayout(
-                separator, lineNumber, names.size(), userIdColumn, tagColumn, opColumn, hasSpaces, false);
+        return new TableLayout(separator, lineNumber, names.size(), userIdColumn, tagColumn, opColumn, false);
     }
 
     private static int findColumn(List<String> names, int lineNumber, String... spellings)

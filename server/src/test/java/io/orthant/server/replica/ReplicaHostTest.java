@@ -1,30 +1,29 @@
 package io.orthant.server.replica;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.expression.ExpressionParser;
-import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.ids.IdSet;
-import java.util.List;
-import java.util.Map;
-import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.server.codec.RecordCodec;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import io.orthant.bitmap.ids.UpdateBatch;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Drives replicas directly, without coordinators or placement. */
 class ReplicaHostTest {
@@ -67,7 +66,8 @@ class ReplicaHostTest {
         assertThat(propose(0, add)).isEqualTo(Outcome.WRONG_RANGE);
 
         IdInterval right = new IdInterval(CHUNK_SIZE, Long.MAX_VALUE);
-        assertThat(propose(1, createWrite(right, 5, UpdateBatch.Kind.REMOVE, CHUNK_SIZE))).isEqualTo(Outcome.DONE);
+        assertThat(propose(1, createWrite(right, 5, UpdateBatch.Kind.REMOVE, CHUNK_SIZE)))
+                .isEqualTo(Outcome.DONE);
         assertThat(propose(1, createWrite(right, 4, UpdateBatch.Kind.REMOVE, CHUNK_SIZE)))
                 .isEqualTo(Outcome.STALE_SEQUENCE);
         awaitCount(1, 1, "n1", "n2", "n3");
@@ -149,7 +149,10 @@ class ReplicaHostTest {
         UpdateBatch divergence = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, "a", IdSet.of(999))
                 .build();
-        hosts.get("n3").findReplica(0).getApplier().runExclusively(state -> state.getStore().apply(divergence));
+        hosts.get("n3")
+                .findReplica(0)
+                .getApplier()
+                .runExclusively(state -> state.getStore().apply(divergence));
         awaitCount(0, 11, "n3");
         awaitCount(0, 10, "n1", "n2", "n3");
     }
@@ -195,12 +198,16 @@ class ReplicaHostTest {
     }
 
     private static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long userId) {
-        byte[] batch = new UpdateBatch.Builder().append(kind, "a", IdSet.of(userId)).build().getBytes();
+        byte[] batch = new UpdateBatch.Builder()
+                .append(kind, "a", IdSet.of(userId))
+                .build()
+                .getBytes();
         return new Write(interval, "producer", sequence, new Operation.Update(batch));
     }
 
     private Outcome propose(long rangeId, Write write) {
-        return callLeader(rangeId, (leader, callback) -> leader.proposeWrite(write, (outcome, _) -> callback.accept(outcome)));
+        return callLeader(
+                rangeId, (leader, callback) -> leader.proposeWrite(write, (outcome, _) -> callback.accept(outcome)));
     }
 
     private Outcome addUser(long rangeId, long userId) {
@@ -225,7 +232,8 @@ class ReplicaHostTest {
                         LocalReplica replica = hosts.get(nodeId).findReplica(rangeId);
                         return replica != null
                                 && replica.attest() != null
-                                && Evaluator.getForCurrentThread().count(PLAN, replica.getView().data(), IdInterval.ALL)
+                                && Evaluator.getForCurrentThread()
+                                                .count(PLAN, replica.getView().data(), IdInterval.ALL)
                                         == expectedCount;
                     },
                     TIMEOUT);

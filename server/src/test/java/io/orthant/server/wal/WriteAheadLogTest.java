@@ -1,19 +1,18 @@
 package io.orthant.server.wal;
 
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.orthant.server.runtime.Environment;
-import java.io.IOException;
-import java.util.List;
-import io.orthant.server.codec.RecordCodec;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class WriteAheadLogTest {
     public record Item(int number, byte[] padding) {}

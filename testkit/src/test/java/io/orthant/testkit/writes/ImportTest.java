@@ -138,7 +138,7 @@ class ImportTest {
 
         long importedCount = client.count("large");
         assertThat(importedCount).isBetween(250_000_000L, 285_000_000L);
-        assertThat(failure).hasMessageContaining("(" + importedCount + " pairs) is imported");
+        assertThat(failure).hasMessageContaining(importedCount + " pairs are imported");
     }
 
     private static RoaringBitmap generateEveryOtherId(int firstId, long toId) {
