@@ -1,0 +1,55 @@
+"""Python client for Orthant.
+
+>>> from orthant import Client, tag
+>>> client = Client("http://127.0.0.1:7700")
+>>> client.count((tag("sports") & tag("travel")) - tag("churned"))
+"""
+
+from .client import Client
+from .errors import (
+    ConflictError,
+    FailedRange,
+    ForbiddenError,
+    InvalidExpressionError,
+    InvalidRequestError,
+    LimitExceededError,
+    OrthantError,
+    OverloadedError,
+    RangeUnavailableError,
+    RequestTimeoutError,
+    TransportError,
+    UnauthenticatedError,
+    UnknownTagError,
+    UnverifiedTagsWarning,
+)
+from .expression import ALL, Expression, Prefix, any_of, at_least, prefix, tag
+from .results import Breakdown, Overlap, Update, UserPage
+
+__all__ = [
+    "ALL",
+    "Breakdown",
+    "Client",
+    "ConflictError",
+    "Expression",
+    "FailedRange",
+    "ForbiddenError",
+    "InvalidExpressionError",
+    "InvalidRequestError",
+    "LimitExceededError",
+    "OrthantError",
+    "Overlap",
+    "OverloadedError",
+    "Prefix",
+    "RangeUnavailableError",
+    "RequestTimeoutError",
+    "TransportError",
+    "UnauthenticatedError",
+    "UnknownTagError",
+    "UnverifiedTagsWarning",
+    "Update",
+    "UserPage",
+    "any_of",
+    "at_least",
+    "prefix",
+    "tag",
+]

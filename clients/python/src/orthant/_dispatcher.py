@@ -1,0 +1,206 @@
+"""Chooses nodes, hedges late requests and retries failed ones."""
+
+from __future__ import annotations
+
+import json
+import queue
+import random
+import ssl
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import IO
+from urllib.parse import urlsplit
+
+from ._endpoint import Endpoint, Kind, Request
+from .errors import ConnectError, OrthantError, OverloadedError, RequestTimeoutError, TransportError
+
+# Lets the node's own timeout error, which names the failed ranges, arrive before the client gives up.
+_GRACE_SECONDS = 0.5
+# When this many nodes refuse a query, the cause is in the cluster, and the caller should learn it promptly.
+_MAX_REFUSALS = 3
+# A third attempt covers a hedge that was sent to another failed node.
+_MAX_CONCURRENT_ATTEMPTS = 3
+_MIN_BACKOFF_SECONDS = 0.02
+_MAX_BACKOFF_SECONDS = 1.0
+_DISCOVERY_INTERVAL_SECONDS = 30.0
+# 50 ms leaves a hedged count time to answer within 100 ms. The other kinds vary more, and cost more to repeat.
+_MIN_HEDGE_SECONDS = {Kind.COUNT: 0.05, Kind.SCAN: 1.0, Kind.UPDATE: 0.5}
+# Hedges add at most 10% to the load, so they cannot feed an overload.
+_TOKENS_PER_SUCCESS = 0.1
+_MAX_TOKENS = 10.0
+_LATENCY_SAMPLE_COUNT = 32
+
+
+class Dispatcher:
+    """Holds what calls share: the nodes, latency statistics and the hedge budget. Thread-safe."""
+
+    def __init__(self, urls: Sequence[str], token: str | None, tls: ssl.SSLContext | None, discovery: bool) -> None:
+        self._token = token
+        self._tls = tls
+        self._configured = [Endpoint(url, token, tls) for url in urls]
+        self._discovered: list[Endpoint] = []
+        self._lock = threading.Lock()
+        self._latencies: dict[Kind, deque[float]] = {kind: deque(maxlen=_LATENCY_SAMPLE_COUNT) for kind in Kind}
+        self._tokens = _MAX_TOKENS
+        self._next_discovery = 0.0 if discovery else float("inf")
+
+    def send(self, request: Request, preferred_urls: Sequence[str] = ()) -> IO[bytes]:
+        """Return the body of the first 200 response, from ``preferred_urls`` if possible. The caller closes it."""
+        with self._lock:
+            is_discovery_due = time.monotonic() >= self._next_discovery
+            if is_discovery_due:
+                self._next_discovery = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
+        if is_discovery_due:
+            threading.Thread(target=self._discover_nodes, daemon=True).start()
+        return _Call(self, request, preferred_urls).run()
+
+    def close(self) -> None:
+        for endpoint in self._configured + self._discovered:
+            endpoint.close()
+
+    def choose_endpoint(self, excluded: Sequence[Endpoint], preferred_urls: Sequence[str]) -> Endpoint | None:
+        """Prefer healthy nodes, then ``preferred_urls``, then the configured ones."""
+        candidates = random.sample(self._configured, len(self._configured)) + self._discovered
+        return min(
+            (endpoint for endpoint in candidates if endpoint not in excluded),
+            key=lambda endpoint: (endpoint.is_suspected, endpoint.url not in preferred_urls),
+            default=None,
+        )
+
+    def get_hedge_delay(self, kind: Kind) -> float:
+        """Return twice the recent 90th percentile of latency, in seconds."""
+        with self._lock:
+            latencies = sorted(self._latencies[kind]) or [0.0]
+        return max(_MIN_HEDGE_SECONDS.get(kind, float("inf")), 2 * latencies[len(latencies) * 9 // 10])
+
+    def try_acquire_token(self) -> bool:
+        with self._lock:
+            if self._tokens < 1:
+                return False
+            self._tokens -= 1
+            return True
+
+    def record_success(self, kind: Kind, seconds: float, late_node_count: int) -> None:
+        with self._lock:
+            self._latencies[kind].append(seconds)
+            # A hedge that exposed a stalled node added no load.
+            self._tokens = min(_MAX_TOKENS, self._tokens + _TOKENS_PER_SUCCESS + late_node_count)
+
+    def _discover_nodes(self) -> None:
+        try:
+            with _Call(self, Request(Kind.SCAN, "/v1/nodes", None, 5.0), ()).run() as body:
+                urls = {node["http_url"] for node in json.load(body)["nodes"]}
+        except OrthantError as error:
+            if error.is_retryable:
+                self._next_discovery = 0.0
+            return
+        urls -= {endpoint.url for endpoint in self._configured}
+        known = {endpoint.url: endpoint for endpoint in self._discovered}
+        # A URL with another scheme could send the token in clear text.
+        scheme = urlsplit(self._configured[0].url).scheme
+        self._discovered = [
+            known.get(url) or Endpoint(url, self._token, self._tls) for url in urls if urlsplit(url).scheme == scheme
+        ]
+
+
+class _Call:
+    """The attempts of one request. Each runs on a daemon thread, so the caller can hedge and can be interrupted."""
+
+    def __init__(self, dispatcher: Dispatcher, request: Request, preferred_urls: Sequence[str]) -> None:
+        self._dispatcher = dispatcher
+        self._request = request
+        self._preferred_urls = preferred_urls
+        self._is_write = request.kind in (Kind.UPDATE, Kind.COMMAND)
+        self._deadline = time.monotonic() + request.timeout
+        self._outcomes: queue.SimpleQueue[tuple[Endpoint, IO[bytes] | Exception]] = queue.SimpleQueue()
+        self._sent_times: dict[Endpoint, float] = {}
+        self._tried: list[Endpoint] = []
+        self._failure: OrthantError | None = None
+        self._possibly_applied_count = 0
+        self._backoff_count = 0
+
+    def run(self) -> IO[bytes]:
+        hedge_delay = self._dispatcher.get_hedge_delay(self._request.kind)
+        self._start_attempt()
+        while True:
+            # A command has one attempt at a time, whose socket timeout ends it only when it stops making progress.
+            remaining = self._deadline + _GRACE_SECONDS - time.monotonic()
+            timeout = None if self._request.kind is Kind.COMMAND else max(0.0, min(hedge_delay, remaining))
+            try:
+                endpoint, outcome = self._outcomes.get(timeout=timeout)
+            except queue.Empty:
+                if time.monotonic() >= self._deadline + _GRACE_SECONDS:
+                    raise self._create_final_error() from None
+                self._start_attempt()
+                continue
+            sent_time = self._sent_times.pop(endpoint)
+            if not isinstance(outcome, Exception):
+                late_endpoints = [other for other, other_time in self._sent_times.items() if other_time < sent_time]
+                for late_endpoint in late_endpoints:
+                    late_endpoint.suspect()
+                self._dispatcher.record_success(self._request.kind, time.monotonic() - sent_time, len(late_endpoints))
+                return outcome
+            self._handle_failure(endpoint, outcome)
+
+    def _start_attempt(self) -> None:
+        endpoint = self._choose_endpoint()
+        if endpoint is None:
+            self._tried = list(self._sent_times)
+            endpoint = self._choose_endpoint()
+        if endpoint is None or len(self._sent_times) == _MAX_CONCURRENT_ATTEMPTS:
+            return
+        is_failover = all(other.is_suspected for other in self._sent_times) and not endpoint.is_suspected
+        if self._sent_times and not is_failover and not self._dispatcher.try_acquire_token():
+            return
+        self._tried.append(endpoint)
+        self._sent_times[endpoint] = time.monotonic()
+        threading.Thread(target=self._run_attempt, args=(endpoint,), daemon=True).start()
+
+    def _choose_endpoint(self) -> Endpoint | None:
+        return self._dispatcher.choose_endpoint(self._tried, self._preferred_urls)
+
+    def _run_attempt(self, endpoint: Endpoint) -> None:
+        try:
+            self._outcomes.put((endpoint, endpoint.send(self._request, self._request.timeout + 2 * _GRACE_SECONDS)))
+        except Exception as error:
+            self._outcomes.put((endpoint, error))
+
+    def _handle_failure(self, endpoint: Endpoint, error: Exception) -> None:
+        if not isinstance(error, OrthantError) or not error.is_retryable:
+            raise error
+        if isinstance(error, TransportError):
+            endpoint.suspect()
+        is_not_applied = isinstance(error, OverloadedError | ConnectError)
+        if self._request.kind is Kind.COMMAND and not is_not_applied:
+            raise error
+        # An error that says "nothing was applied" must not hide a partial write.
+        if not is_not_applied or self._possibly_applied_count == 0:
+            self._failure = error
+        self._possibly_applied_count += not is_not_applied
+        if self._sent_times:
+            return
+        if not isinstance(error, TransportError) or self._choose_endpoint() is None:
+            self._wait_before_retry(error)
+        self._start_attempt()
+
+    def _wait_before_retry(self, error: OrthantError) -> None:
+        self._backoff_count += 1
+        is_overloaded = isinstance(error, OverloadedError)
+        limit = _MIN_BACKOFF_SECONDS * 2 ** min(self._backoff_count, 8)
+        seconds = random.uniform(0.5, 1) * (_MAX_BACKOFF_SECONDS if is_overloaded else min(_MAX_BACKOFF_SECONDS, limit))
+        is_limited = self._request.kind is not Kind.UPDATE and not is_overloaded
+        if time.monotonic() + seconds >= self._deadline or (is_limited and self._backoff_count >= _MAX_REFUSALS):
+            raise self._create_final_error()
+        time.sleep(seconds)
+
+    def _create_final_error(self) -> OrthantError:
+        if self._failure is None or (self._sent_times and self._possibly_applied_count == 0):
+            urls = ", ".join(endpoint.url for endpoint in self._sent_times)
+            return RequestTimeoutError(f"no response from {urls} within {self._request.timeout} s")
+        if self._is_write and self._possibly_applied_count + len(self._sent_times) > 1:
+            # "Rejected" describes one attempt, and another may have applied.
+            self._failure.failed_ranges = [replace(item, outcome="unknown") for item in self._failure.failed_ranges]
+        return self._failure

@@ -1,0 +1,345 @@
+"""The client's public methods: one per operation of the HTTP API."""
+
+from __future__ import annotations
+
+import itertools
+import json
+import operator
+import os
+import shutil
+import ssl
+import tempfile
+import uuid
+import warnings
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import IO, Any, Literal, SupportsIndex
+from urllib.parse import urlencode
+
+from ._dispatcher import Dispatcher
+from ._endpoint import Kind, Request
+from .errors import UnverifiedTagsWarning
+from .expression import Expression
+from .results import Breakdown, Overlap, Update, UserPage
+
+# A tenth of the limit of one request.
+_IDS_PER_REQUEST = 100_000
+_TAGS_PER_PAGE = 10_000
+# An update attempt ends after this time, and the next one goes through another node.
+_UPDATE_ATTEMPT_SECONDS = 5.0
+# Parsing is the bottleneck, so a few ranges in flight suffice.
+_EXPORT_WINDOW_PARTS = 4
+# The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
+_TRANSFER_TIMEOUT_FACTOR = 12
+
+
+class Client:
+    """A connection to an Orthant cluster. Thread-safe.
+
+    An expression is text or an :class:`Expression`. Queries take ``from_id`` (inclusive), ``to_id`` (exclusive) and
+    ``allow_unknown_tags``. Failures raise a subclass of :class:`OrthantError`.
+
+    Args:
+        urls: One or more nodes. Default: ``ORTHANT_URL``, or ``http://127.0.0.1:7700``.
+        token: The API token. Default: the file in ``ORTHANT_TOKEN_FILE``, or ``ORTHANT_TOKEN``.
+        ca_file: The PEM file of the cluster's authority. Default: ``ORTHANT_CA_FILE``, or the system's.
+        timeout: Seconds that a query may take, including retries.
+        write_timeout: Seconds for which a write is retried.
+        discovery: Whether to learn the other nodes and use them too. Turn it off behind a proxy.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 5.0,
+        write_timeout: float = 30.0,
+        discovery: bool = True,
+    ) -> None:
+        urls = os.environ.get("ORTHANT_URL", "http://127.0.0.1:7700") if urls is None else urls
+        url_list = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
+        if not url_list:
+            raise ValueError("urls must name at least one node")
+        if token is None:
+            token_file = os.environ.get("ORTHANT_TOKEN_FILE")
+            token = Path(token_file).read_text("ascii") if token_file else os.environ.get("ORTHANT_TOKEN", "")
+        token = token.strip()
+        # http.client would reject the header with a message that contains the token.
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("token must consist of printable ASCII characters")
+        tls = None
+        if any(url.startswith("https:") for url in url_list):
+            tls = ssl.create_default_context(cafile=ca_file or os.environ.get("ORTHANT_CA_FILE"))
+        self._dispatcher = Dispatcher(url_list, token, tls, discovery)
+        self._timeout = timeout
+        self._write_timeout = write_timeout
+        self._idle_producers: deque[tuple[int, str, int]] = deque()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the idle connections."""
+        self._dispatcher.close()
+
+    def count(
+        self,
+        expression: Expression | str,
+        *,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> int:
+        """Return the exact number of users that match."""
+        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        return int(self._query("/v1/count", Kind.COUNT, expression=str(expression), **fields)["count"])
+
+    def count_all(
+        self,
+        expressions: Iterable[Expression | str],
+        *,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> list[int]:
+        """Count several expressions on the same version of each range."""
+        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        return list(self._query("/v1/counts", Kind.SCAN, expressions=_list_texts(expressions), **fields)["counts"])
+
+    def get_overlap(
+        self,
+        expressions: Iterable[Expression | str],
+        *,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> Overlap:
+        """Count the pairwise intersections of expressions."""
+        texts = _list_texts(expressions)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        return Overlap(texts, self._query("/v1/overlap", Kind.SCAN, expressions=texts, **fields)["counts"])
+
+    def get_breakdown(
+        self,
+        expression: Expression | str,
+        *,
+        prefix: str | None = None,
+        tags: Iterable[str] | None = None,
+        top: int | None = None,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> Breakdown:
+        """Count an audience's users in the tags with ``prefix``, in ``tags``, or in all tags."""
+        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields.update(prefix=prefix, tags=None if tags is None else _list_texts(tags), top=top)
+        response = self._query("/v1/breakdown", Kind.SCAN, expression=str(expression), **fields)
+        return Breakdown(response["count"], {item["tag"]: item["count"] for item in response["tags"]})
+
+    def list_tags(self, prefix: str = "") -> dict[str, int]:
+        """Return the size of every tag that starts with ``prefix``, by name."""
+        parameters = {"prefix": prefix, "limit": _TAGS_PER_PAGE, "timeout_ms": _to_millis(self._timeout)}
+        counts: dict[str, int] = {}
+        while True:
+            page = self._send(Request(Kind.SCAN, f"/v1/tags?{urlencode(parameters)}", None, self._timeout))
+            counts.update((item["tag"], item["count"]) for item in page["tags"])
+            if page["next_tag"] is None:
+                return counts
+            parameters["from_tag"] = page["next_tag"]
+
+    def list_users(
+        self,
+        expression: Expression | str,
+        *,
+        limit: int = 1000,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> UserPage:
+        """Return one page of matching user IDs."""
+        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        response = self._query("/v1/users", Kind.SCAN, expression=str(expression), limit=limit, **fields)
+        return UserPage(response["user_ids"], response["next_id"])
+
+    def iterate_users(
+        self,
+        expression: Expression | str,
+        *,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> Iterator[int]:
+        """Stream all matching IDs in ascending order, in bounded memory. A failure raises; it never ends early."""
+        parts = self._fetch_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags))
+        return itertools.chain.from_iterable(map(int, part) for part in parts)
+
+    def export_users(
+        self,
+        expression: Expression | str,
+        path: str | os.PathLike[str],
+        *,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+    ) -> None:
+        """Write all matching IDs to a file, one per line. The file appears only when it is complete."""
+        target = Path(path).resolve()
+        if target.exists() and not target.is_file():
+            raise ValueError(f"path {str(path)!r} is not a regular file")
+        with tempfile.TemporaryDirectory(prefix=".orthant-export-", dir=target.parent) as directory:
+            partial_file = Path(directory, "partial")
+            partial_file.touch(0o600)
+            with partial_file.open("wb") as output:
+                for part in self._fetch_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags)):
+                    shutil.copyfileobj(part, output)
+                output.flush()
+                os.fsync(output.fileno())
+            partial_file.replace(target)
+
+    def add_users(self, tag: str, user_ids: Iterable[SupportsIndex]) -> int:
+        """Add any number of users to a tag, creating it. Return the number of IDs once they are durable."""
+        return sum(self.apply_updates([Update("add", tag, batch)]) for batch in _split_ids(user_ids))
+
+    def remove_users(self, tag: str, user_ids: Iterable[SupportsIndex]) -> int:
+        """Remove any number of users from a tag. Return the number of IDs once the removal is durable."""
+        return sum(self.apply_updates([Update("remove", tag, batch)]) for batch in _split_ids(user_ids))
+
+    def apply_updates(self, updates: Iterable[Update]) -> int:
+        """Apply up to 1,000,000 pairs in order, in one request. Retries take effect at most once."""
+        items = [{"op": item.op, "tag": item.tag, "user_ids": _list_ids(item.user_ids)} for item in updates]
+        producer_id, sequence = self._acquire_producer()
+        try:
+            attempt_timeout = min(self._write_timeout, _UPDATE_ATTEMPT_SECONDS)
+            body = _encode_body(attempt_timeout, updates=items, producer_id=producer_id, sequence=sequence)
+            return int(self._send(Request(Kind.UPDATE, "/v1/updates", body, self._write_timeout))["update_count"])
+        finally:
+            self._idle_producers.append((os.getpid(), producer_id, sequence + 1))
+
+    def import_file(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        tag: str | None = None,
+        format: Literal["csv", "ids", "roaring32", "roaring64"] | None = None,
+        replace: bool = False,
+    ) -> int:
+        """Stream a file, gzipped or not, into the cluster and return its number of pairs. Safe to repeat.
+
+        Without ``format``, the file is a list of IDs if ``tag`` is given, and otherwise CSV.
+        """
+        parameters = {
+            "format": format or ("csv" if tag is None else "ids"),
+            "timeout_ms": _to_millis(self._write_timeout),
+        }
+        if tag is not None:
+            parameters["tag"] = tag
+        if replace:
+            parameters["mode"] = "replace"
+        timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
+        return int(
+            self._send(Request(Kind.COMMAND, f"/v1/import?{urlencode(parameters)}", Path(path), timeout))[
+                "update_count"
+            ]
+        )
+
+    def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
+        """Store an audience as a tag, replacing its members, and return its size."""
+        return int(
+            self._run_command(
+                "/v1/tags/save", tag=tag, expression=str(expression), allow_unknown_tags=allow_unknown_tags
+            )["count"]
+        )
+
+    def drop_tag(self, tag: str) -> None:
+        """Delete a tag. Its users stay known."""
+        self._run_command("/v1/tags/drop", tag=tag)
+
+    def delete_users(self, user_ids: Iterable[SupportsIndex]) -> None:
+        """Remove users from every tag and from ``ALL``."""
+        for batch in _split_ids(user_ids):
+            self._run_command("/v1/users/delete", user_ids=batch)
+
+    def _acquire_producer(self) -> tuple[str, int]:
+        try:
+            process_id, producer_id, sequence = self._idle_producers.pop()
+            # Forked processes that shared a producer ID would have their updates discarded as duplicates.
+            if process_id == os.getpid():
+                return producer_id, sequence
+        except IndexError:
+            pass
+        return str(uuid.uuid4()), 1
+
+    def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
+        """Yield each range's text in order, fetched in parallel straight from its replicas."""
+        plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
+
+        def fetch_part(part: dict[str, Any]) -> IO[bytes]:
+            # Planning has validated the tags against the whole cluster.
+            options = _encode_options(part["from_id"], part.get("to_id"), allow_unknown_tags=True)
+            body = _encode_body(self._timeout, expression=expression, format="text", **options)
+            request = Request(Kind.SCAN, "/v1/export", body, self._timeout * _TRANSFER_TIMEOUT_FACTOR)
+            return self._dispatcher.send(request, part["urls"])
+
+        with ThreadPoolExecutor(_EXPORT_WINDOW_PARTS) as threads:
+            futures = (threads.submit(fetch_part, part) for part in plan["parts"])
+            window: deque[Future[IO[bytes]]] = deque(itertools.islice(futures, _EXPORT_WINDOW_PARTS))
+            while window:
+                with window.popleft().result() as content:
+                    window.extend(itertools.islice(futures, 1))
+                    yield content
+
+    def _query(self, path: str, kind: Kind, **fields: Any) -> Any:
+        response = self._send(Request(kind, path, _encode_body(self._timeout, **fields), self._timeout))
+        if unverified_tags := response.get("unverified_tags"):
+            message = f"no reachable range knows the tags {unverified_tags}, so they were read as empty"
+            warnings.warn(message, UnverifiedTagsWarning, stacklevel=3)
+        return response
+
+    def _run_command(self, path: str, **fields: Any) -> Any:
+        return self._send(Request(Kind.COMMAND, path, _encode_body(self._write_timeout, **fields), self._write_timeout))
+
+    def _send(self, request: Request) -> Any:
+        with self._dispatcher.send(request) as body:
+            return json.load(body)
+
+
+def _encode_options(from_id: int, to_id: int | None, allow_unknown_tags: bool) -> dict[str, Any]:
+    return {"from_id": from_id, "to_id": to_id, "allow_unknown_tags": allow_unknown_tags}
+
+
+def _encode_body(timeout: float, **fields: Any) -> bytes:
+    present = {name: value for name, value in fields.items() if value is not None}
+    return json.dumps({**present, "timeout_ms": _to_millis(timeout)}, default=operator.index).encode()
+
+
+def _to_millis(seconds: float) -> int:
+    return max(1, round(seconds * 1000))
+
+
+def _list_texts(items: Iterable[Expression | str]) -> list[str]:
+    if isinstance(items, str):
+        raise TypeError(f"expected a list, but got the string {items!r}")
+    return [str(item) for item in items]
+
+
+def _list_ids(user_ids: Iterable[SupportsIndex]) -> list[int]:
+    """Refuse floats, which round IDs above 2^53, and a boolean mask, which would read as the users 0 and 1."""
+    values = list(user_ids)
+    if bool in set(map(type, values)):
+        raise TypeError("user_ids must be integers, but contains a bool")
+    return list(map(operator.index, values))
+
+
+def _split_ids(user_ids: Iterable[SupportsIndex]) -> Iterator[list[int]]:
+    """Yield at least one batch, since an add without IDs still creates its tag."""
+    remaining = iter(user_ids)
+    yield _list_ids(itertools.islice(remaining, _IDS_PER_REQUEST))
+    while batch := _list_ids(itertools.islice(remaining, _IDS_PER_REQUEST)):
+        yield batch

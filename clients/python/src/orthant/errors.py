@@ -1,0 +1,105 @@
+"""One exception class per error code of the HTTP API."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import ClassVar, Literal
+
+
+@dataclass(frozen=True)
+class FailedRange:
+    """A half-open ID interval that a request could not reach. ``outcome`` is None for a query."""
+
+    from_id: int
+    to_id: int | None
+    outcome: Literal["rejected", "unknown"] | None = None
+
+
+class OrthantError(Exception):
+    """The base of all errors of the cluster and the network."""
+
+    code: ClassVar[str] = "internal"
+    is_retryable: ClassVar[bool] = False
+
+    def __init__(self, detail: str, failed_ranges: Sequence[FailedRange] = ()) -> None:
+        super().__init__(detail)
+        self.detail = detail
+        self.failed_ranges = list(failed_ranges)
+
+
+class InvalidRequestError(OrthantError):
+    code = "invalid_request"
+
+
+class InvalidExpressionError(OrthantError):
+    code = "invalid_expression"
+
+
+class UnknownTagError(OrthantError):
+    code = "unknown_tag"
+
+
+class UnauthenticatedError(OrthantError):
+    code = "unauthenticated"
+
+
+class ForbiddenError(OrthantError):
+    code = "forbidden"
+
+
+class ConflictError(OrthantError):
+    code = "conflict"
+
+
+class LimitExceededError(OrthantError):
+    code = "limit_exceeded"
+
+
+class OverloadedError(OrthantError):
+    code = "overloaded"
+    is_retryable = True
+
+
+class RangeUnavailableError(OrthantError):
+    code = "range_unavailable"
+    is_retryable = True
+
+
+class RequestTimeoutError(OrthantError):
+    code = "timeout"
+    is_retryable = True
+
+
+class TransportError(OrthantError):
+    """No node sent a complete response. The outcome of a write is unknown."""
+
+    code = "transport"
+    is_retryable = True
+
+
+class ConnectError(TransportError):
+    """The request did not reach the node."""
+
+
+class UnverifiedTagsWarning(UserWarning):
+    """A query read tags as empty that only unreachable ranges might know."""
+
+
+_CLASSES_BY_CODE = {error_class.code: error_class for error_class in OrthantError.__subclasses__()}
+
+
+def parse_error(url: str, status: int, body: bytes) -> OrthantError:
+    """Convert an error response to its exception."""
+    try:
+        problem = json.loads(body)
+        ranges = [
+            FailedRange(item["from_id"], item.get("to_id"), item.get("outcome"))
+            for item in problem.get("failed_ranges") or ()
+        ]
+        return _CLASSES_BY_CODE.get(problem["code"], OrthantError)(problem.get("detail", ""), ranges)
+    except (ValueError, KeyError, TypeError, AttributeError):
+        # The response is from a proxy or another service.
+        error_class = TransportError if status in (502, 503, 504) else OrthantError
+        return error_class(f"{url}: HTTP status {status} without a problem document")

@@ -1,0 +1,105 @@
+"""Builds expressions with Python's set operators. Tag names are always quoted, so any text is safe in them."""
+
+from __future__ import annotations
+
+import operator
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import NoReturn
+
+
+class _Precedence(IntEnum):
+    OR = 1
+    XOR = 2
+    AND = 3
+    NOT = 4
+    OPERAND = 5
+
+
+@dataclass(frozen=True)
+class Expression:
+    """A set of users. Combine with ``&``, ``|``, ``^``, ``-`` and ``~``; ``str()`` gives the expression's text."""
+
+    text: str
+    _precedence: _Precedence = _Precedence.OR
+
+    def __and__(self, other: Expression) -> Expression:
+        return self._combine(_Precedence.AND, other)
+
+    def __or__(self, other: Expression) -> Expression:
+        return self._combine(_Precedence.OR, other)
+
+    def __xor__(self, other: Expression) -> Expression:
+        return self._combine(_Precedence.XOR, other)
+
+    def __sub__(self, other: Expression) -> Expression:
+        return self & ~_require_expression(other)
+
+    def __invert__(self) -> Expression:
+        return Expression(f"NOT {self._render(_Precedence.OPERAND)}", _Precedence.NOT)
+
+    def __bool__(self) -> NoReturn:
+        # `a and b` would otherwise evaluate to b, which is a wrong audience.
+        raise TypeError("combine expressions with &, | and ~, not with and, or and not")
+
+    def __str__(self) -> str:
+        return self.text
+
+    def __repr__(self) -> str:
+        return f"Expression({self.text!r})"
+
+    def _combine(self, keyword: _Precedence, other: Expression) -> Expression:
+        right = _require_expression(other)._render(keyword)
+        return Expression(f"{self._render(keyword)} {keyword.name} {right}", keyword)
+
+    def _render(self, context: _Precedence) -> str:
+        # The server limits the depth of parentheses, so a long chain must not nest them.
+        return self.text if self._precedence >= context else f"({self.text})"
+
+
+@dataclass(frozen=True)
+class Prefix:
+    """Stands for every tag that starts with ``text``, as an argument of :func:`any_of` or :func:`at_least`."""
+
+    text: str
+
+    def __str__(self) -> str:
+        return f"{_quote_name(self.text)}*"
+
+
+ALL = Expression("ALL", _Precedence.OPERAND)
+"""Every known user."""
+
+
+def tag(name: str) -> Expression:
+    """Return the users of a tag."""
+    return Expression(_quote_name(name), _Precedence.OPERAND)
+
+
+def prefix(text: str) -> Prefix:
+    """Return a pattern for the tags that start with ``text``."""
+    return Prefix(text)
+
+
+def any_of(*arguments: Expression | Prefix) -> Expression:
+    """Return the union of the arguments."""
+    return Expression(f"ANY({_join_arguments(arguments)})", _Precedence.OPERAND)
+
+
+def at_least(minimum: int, *arguments: Expression | Prefix) -> Expression:
+    """Return the users that are in at least ``minimum`` of the arguments."""
+    return Expression(f"AT_LEAST({operator.index(minimum)}, {_join_arguments(arguments)})", _Precedence.OPERAND)
+
+
+def _join_arguments(arguments: tuple[Expression | Prefix, ...]) -> str:
+    return ", ".join(str(item if isinstance(item, Prefix) else _require_expression(item)) for item in arguments)
+
+
+def _require_expression(value: object) -> Expression:
+    if not isinstance(value, Expression):
+        raise TypeError(f"expected an Expression such as tag('name'), but got {value!r}")
+    return value
+
+
+def _quote_name(name: str) -> str:
+    return '"' + name.replace("\\", "\\\\").replace('"', '\\"') + '"'

@@ -1,0 +1,56 @@
+"""The values that the client's methods take and return."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Literal, SupportsIndex
+
+if TYPE_CHECKING:
+    import pandas
+
+
+@dataclass(frozen=True)
+class Update:
+    """Adds users to a tag or removes them from it."""
+
+    op: Literal["add", "remove"]
+    tag: str
+    user_ids: Iterable[SupportsIndex]
+
+
+@dataclass(frozen=True)
+class UserPage:
+    """Ascending user IDs. Pass ``next_id`` as ``from_id`` for the next page; it is None on the last."""
+
+    user_ids: list[int]
+    next_id: int | None
+
+
+@dataclass(frozen=True)
+class Breakdown:
+    """The size of an audience, and its users per tag, largest first."""
+
+    count: int
+    tags: dict[str, int]
+
+    def to_frame(self) -> pandas.DataFrame:
+        """Return the columns ``count`` and ``share`` (of the audience), indexed by tag. Needs pandas."""
+        import pandas
+
+        counts = pandas.Series(self.tags, dtype="int64").rename_axis("tag")
+        return pandas.DataFrame({"count": counts, "share": counts / max(1, self.count)})
+
+
+@dataclass(frozen=True)
+class Overlap:
+    """Pairwise intersections: ``counts[i][j]`` users match both ``expressions[i]`` and ``expressions[j]``."""
+
+    expressions: list[str]
+    counts: list[list[int]]
+
+    def to_frame(self) -> pandas.DataFrame:
+        """Return the matrix, labelled by expression. Needs pandas."""
+        import pandas
+
+        return pandas.DataFrame(self.counts, index=self.expressions, columns=self.expressions)

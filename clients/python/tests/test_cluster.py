@@ -1,0 +1,184 @@
+"""Runs the client against three node processes with TLS and tokens."""
+
+import gzip
+import json
+import multiprocessing
+import os
+import random
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+import orthant
+from orthant import ALL, Client, Update, any_of, at_least, prefix, tag
+
+LAUNCHER = Path(__file__).parents[3] / "bin" / "orthant"
+NODE_COUNT = 3
+ID_LIMIT = 1 << 18
+MEMBERS = {name: set(random.Random(name).sample(range(ID_LIMIT), 120_000)) for name in ("set:a", "set:b", "set:c")}
+MEMBERS["set:a"] |= {2**53 + 1, 2**63 - 1}
+A, B, C = MEMBERS.values()
+a, b, c = map(tag, MEMBERS)
+
+
+@dataclass(frozen=True)
+class Cluster:
+    urls: list[str]
+    process_ids: list[int]
+    ca_file: Path
+    token_file: Path
+
+    def connect(self, urls: list[str] | None = None) -> Client:
+        return Client(urls or self.urls, token=self.token_file.read_text(), ca_file=self.ca_file, timeout=30)
+
+
+def find_free_ports(port_count: int) -> int:
+    while True:
+        first_port = random.randrange(20_000, 32_000)
+        try:
+            with ExitStack() as sockets:
+                for port in range(first_port, first_port + port_count):
+                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+        except OSError:
+            continue
+        return first_port
+
+
+def run_command(*arguments: object) -> None:
+    subprocess.run([LAUNCHER, *map(str, arguments)], check=True)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    directory = tmp_path_factory.mktemp("cluster")
+    base_port = find_free_ports(2 * NODE_COUNT)
+    run_command(
+        "cluster",
+        "start",
+        "--nodes",
+        NODE_COUNT,
+        "--data-dir",
+        directory,
+        "--base-port",
+        base_port,
+        "--heap",
+        "512m",
+        "--secure",
+    )
+    try:
+        nodes = json.loads((directory / "cluster.json").read_text())["nodes"]
+        cluster = Cluster(
+            [node["http_url"] for node in nodes],
+            [node["pid"] for node in nodes],
+            directory / "security" / "ca.pem",
+            directory / "security" / "admin-token",
+        )
+        run_command(
+            "split",
+            ID_LIMIT // 2,
+            "--url",
+            cluster.urls[0],
+            "--ca-file",
+            cluster.ca_file,
+            "--token-file",
+            cluster.token_file,
+        )
+        with cluster.connect() as client:
+            for name, user_ids in MEMBERS.items():
+                assert client.add_users(name, user_ids) == len(user_ids)
+        yield cluster
+    finally:
+        run_command("cluster", "stop", "--data-dir", directory)
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Iterator[Client]:
+    with cluster.connect() as connected:
+        yield connected
+
+
+def test_counts_equal_python_sets(client: Client) -> None:
+    expressions = [(a & b) - c, a - (b - c), (a | b) ^ c, any_of(prefix("set:")), at_least(3, a, b, c)]
+    expected = [len(users) for users in ((A & B) - C, A - (B - C), (A | B) ^ C, A | B | C, A & B & C)]
+    assert [client.count(expression) for expression in expressions] == expected
+    assert client.count_all(expressions) == expected
+    assert client.count('"set:a"', from_id=10, to_id=5000) == len(A & set(range(10, 5000)))
+
+
+def test_breakdown_and_overlap_become_data_frames(client: Client) -> None:
+    frame = client.get_breakdown(a, prefix="set:").to_frame()
+    assert frame["count"].to_dict() == {name: len(A & users) for name, users in MEMBERS.items()}
+    assert frame["share"].iloc[0] == 1
+    assert client.get_overlap([a, b]).to_frame().to_numpy().tolist() == [[len(A), len(A & B)], [len(A & B), len(B)]]
+    assert client.list_tags("set:") == {name: len(users) for name, users in MEMBERS.items()}
+
+
+def test_pages_and_exports_users(client: Client, tmp_path: Path) -> None:
+    expected = sorted(A - B)
+    page = client.list_users(a - b, limit=10)
+    assert page.user_ids == expected[:10]
+    assert page.next_id is not None
+    assert client.list_users(a - b, limit=1, from_id=page.next_id).user_ids == [expected[10]]
+    assert list(client.iterate_users(a - b)) == expected
+    client.export_users(a - b, tmp_path / "users.txt")
+    assert list(map(int, (tmp_path / "users.txt").read_text().split())) == expected
+    with pytest.raises(orthant.UnknownTagError):
+        client.export_users("missing", tmp_path / "failed.txt")
+    assert [path.name for path in tmp_path.iterdir()] == ["users.txt"]
+
+
+def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
+    name = 'say "\\" OR \u201cx\u201d & y+z'
+    first_id = 1 << 40
+    (tmp_path / "ids.gz").write_bytes(gzip.compress(f"{first_id}\n{first_id + 1}\n".encode()))
+    assert client.import_file(tmp_path / "ids.gz", tag=name) == 2
+    client.apply_updates([Update("add", name, [first_id + 2, first_id + 3]), Update("remove", name, [first_id + 3])])
+    client.remove_users(name, [first_id])
+    assert client.save_tag("copy", tag(name)) == 2
+    client.delete_users([first_id + 1])
+    assert client.list_users(ALL & tag("copy")).user_ids == [first_id + 2]
+    client.drop_tag("copy")
+    assert client.count("copy", allow_unknown_tags=True) == 0
+
+
+def test_raises_typed_errors(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    with pytest.raises(orthant.InvalidExpressionError):
+        client.count("a AND")
+    with pytest.raises(TypeError):
+        client.add_users("floats", [1.0])  # type: ignore[list-item]
+    (tmp_path / "bad.csv").write_text("user_id,tag\n1.2E+15,a\n" + "1,a\n" * 3_000_000)
+    with pytest.raises(orthant.InvalidRequestError, match="line 2"):
+        client.import_file(tmp_path / "bad.csv")
+    with pytest.raises(orthant.UnauthenticatedError):
+        Client(cluster.urls, token="wrong", ca_file=cluster.ca_file).count(ALL)
+    with pytest.raises(orthant.TransportError, match="CERTIFICATE_VERIFY_FAILED"):
+        Client(cluster.urls).count(ALL)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_forked_processes_do_not_share_a_producer(client: Client) -> None:
+    client.add_users("forked", [0])
+    for user_id in (1, 2):
+        process = multiprocessing.get_context("fork").Process(target=client.add_users, args=("forked", [user_id]))
+        process.start()
+        process.join()
+    assert client.count("forked") == 3
+
+
+def test_continues_while_its_own_node_is_paused(cluster: Cluster) -> None:
+    with cluster.connect(cluster.urls[:1]) as client:
+        for _ in range(20):  # Gives node discovery time.
+            assert client.count(b) == len(B)
+        os.kill(cluster.process_ids[0], signal.SIGSTOP)
+        try:
+            assert client.count(b) == len(B)
+            assert client.add_users("during pause", [1, ID_LIMIT - 1]) == 2
+            assert list(client.iterate_users(tag("during pause"))) == [1, ID_LIMIT - 1]
+        finally:
+            os.kill(cluster.process_ids[0], signal.SIGCONT)
