@@ -160,9 +160,17 @@ final class Checkpointer {
 
     private void startCheckpoint(Replica replica, boolean isCompaction) {
         running.add(replica);
-        requested.remove(replica);
         isCompacting |= isCompaction;
-        replica.getApplier().runExclusively(state -> new Job(replica, state, isCompaction).start());
+        replica.getApplier().runExclusively(state -> {
+            // The worker that had the state may have applied a split.
+            if (replica.getPersistence().hasVolatileRightHalf()) {
+                running.remove(replica);
+                isCompacting &= !isCompaction;
+            } else {
+                requested.remove(replica);
+                new Job(replica, state, isCompaction).start();
+            }
+        });
     }
 
     private final class Job {
@@ -215,14 +223,8 @@ final class Checkpointer {
 
         private void finish(@Nullable SegmentFile file) {
             replica.getApplier().runExclusively(state -> {
-                // A snapshot replaces the store, and a split changes its bounds.
-                boolean isCurrent = !replica.isClosed()
-                        && state.getStore().equals(store)
-                        && replica.getDescriptor()
-                                .interval()
-                                .equals(image.descriptor().interval())
-                        && !replica.getPersistence().hasVolatileRightHalf();
-                if (file != null && isCurrent) {
+                // A snapshot may have replaced the store.
+                if (file != null && !replica.isClosed() && state.getStore().equals(store)) {
                     store.finishCheckpoint(checkpoint, file);
                     List<SegmentFile> files = store.getFiles();
                     replica.getPersistence().writeImage(image.withFiles(files), files);

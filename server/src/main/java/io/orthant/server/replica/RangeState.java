@@ -50,7 +50,9 @@ final class RangeState {
     }
 
     static RangeState open(RangeImage image, List<SegmentFile> files) {
-        return new RangeState(image, RangeStore.open(image.descriptor().interval(), files));
+        // The system range has no IDs; its store stays empty.
+        IdInterval interval = image.descriptor().interval();
+        return new RangeState(image, RangeStore.open(interval.isEmpty() ? IdInterval.ALL : interval, files));
     }
 
     static byte[] encodeCommand(Command command) {
