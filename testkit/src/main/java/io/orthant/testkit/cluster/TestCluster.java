@@ -99,7 +99,7 @@ public final class TestCluster implements AutoCloseable {
                     customizer.apply(LocalClusterOptions.ofFreePorts(nodeCount).withHeap("512m"));
             SlowDiskLibrary slowDisks = hasSlowDisks ? new SlowDiskLibrary(directory.resolve("slow-disk")) : null;
             if (slowDisks != null) {
-                throw new UnsupportedOperationException("the launcher cannot set environment variables yet");
+                options = options.withEnvironment(slowDisks.getEnvironment());
             }
             ProxyNetwork network = new ProxyNetwork();
             TestCluster cluster = new TestCluster(
