@@ -234,7 +234,10 @@ class Client:
 
         Without ``format``, the file is a list of IDs if ``tag`` is given, and otherwise CSV.
         """
-        parameters = {
+        # A retry reads the file again, which a pipe does not allow.
+        if Path(path).exists() and not Path(path).is_file():
+            raise ValueError(f"path {str(path)!r} is not a regular file")
+        parameters: dict[str, object] = {
             "format": format or ("csv" if tag is None else "ids"),
             "timeout_ms": _to_millis(self._write_timeout),
         }
