@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +37,10 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 class ImportTest {
     private static final long RANGE_BOUND = 1 << 24;
 
+    @AutoClose
     private static LocalCluster cluster;
+
+    @AutoClose
     private static OrthantClient client;
 
     @BeforeAll
@@ -47,12 +50,6 @@ class ImportTest {
         client = cluster.createClientBuilder().build();
         client.getAdmin().split(RANGE_BOUND);
         client.getAdmin().split(2 * RANGE_BOUND);
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        client.close();
-        cluster.close();
     }
 
     @Test

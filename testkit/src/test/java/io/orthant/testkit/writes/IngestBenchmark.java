@@ -21,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,12 +34,14 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures each way into and out of a nine-node cluster with the data of the {@code local} profile, and checks the counts.
- * Not part of the test suite; run it with {@code mvn -pl testkit -am test -Dtest=IngestBenchmark}.
+ * Not part of the test suite; run it with {@code mvn -pl testkit -am test -Dtest=IngestBenchmark}. It needs 30 GB of
+ * disk; {@code -Dusers=N} scales the data down.
  */
 class IngestBenchmark {
     private static final int CHUNKS_PER_BUNDLE = 16;
@@ -49,7 +52,7 @@ class IngestBenchmark {
     /** Requests of the update workload per repetition: 10 million pairs. */
     private static final int REQUEST_COUNT = 2000;
 
-    private final DataGenerator data = new DataGenerator(Profile.LOCAL.createDataset(Long.getLong("seed", 1)));
+    private final DataGenerator data = new DataGenerator(createDataset());
     private final UpdateGenerator updates = new UpdateGenerator(data);
 
     @TempDir
@@ -78,14 +81,25 @@ class IngestBenchmark {
             }
             measureRate("backup", () -> runBackupOperation(client, "backup"));
         }
+        try (Stream<Path> files = Files.walk(directory.resolve("source"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.delete(file);
+            }
+        }
         try (LocalCluster cluster = startCluster("target", 5);
                 OrthantClient client = connect(cluster)) {
             measureRate("restore into 5 nodes", () -> runBackupOperation(client, "restore"));
         }
     }
 
+    private static Dataset createDataset() {
+        Dataset local = Profile.LOCAL.createDataset(Long.getLong("seed", 1));
+        return new Dataset(
+                local.seed(), Long.getLong("users", local.userCount()), local.tagCount(), local.densityFactor());
+    }
+
     private void measureRoaringImport(OrthantClient client, String tag) throws Exception {
-        // Rank 100 holds 5% of the users.
+        // Rank 101 holds 5% of the users.
         var bitmap = data.generateBitmap(101, 0, data.getDataset().getChunkCount(), new char[Dataset.CHUNK_SIZE]);
         ByteBuffer body = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
         bitmap.serialize(body);

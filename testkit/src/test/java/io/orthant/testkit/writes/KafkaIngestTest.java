@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,8 +36,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class KafkaIngestTest {
+    @AutoClose
     private static KafkaBroker broker;
+
+    @AutoClose
     private static LocalCluster cluster;
+
+    @AutoClose
     private static OrthantClient client;
 
     @BeforeAll
@@ -47,13 +52,6 @@ class KafkaIngestTest {
                 directory.resolve("cluster"), LocalClusterOptions.ofFreePorts(1).withHeap("256m"));
         client = cluster.createClientBuilder().build();
         client.getAdmin().split(65_536);
-    }
-
-    @AfterAll
-    static void stopServers() {
-        broker.close();
-        client.close();
-        cluster.close();
     }
 
     @Test
