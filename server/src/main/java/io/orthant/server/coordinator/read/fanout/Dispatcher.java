@@ -38,7 +38,7 @@ public final class Dispatcher {
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
-        reader = new QuorumReader(environment, view, rpc, hedgePolicy);
+        reader = new QuorumReader(environment, view, rpc);
         slicer = new Slicer(loop, view, fanOut);
         entryBatcher = new Batcher(loop, this::startEntryBatch);
         delegateService = new DelegateService(loop, view, new Batcher(loop, reader::startBatch));

@@ -30,6 +30,9 @@ public final class HedgePolicy {
     /** A node that answers probes is hedged only this far behind three times the median: loads differ by 2x normally. */
     private static final long STRAGGLER_SLACK_NANOS = MILLISECONDS.toNanos(20);
 
+    /** The moving average of the rounds' medians follows a change of load within about this many rounds. */
+    private static final int TYPICAL_SAMPLE_COUNT = 16;
+
     /** A request of a round. */
     public static final class Attempt {
         private final String nodeId;
@@ -86,6 +89,9 @@ public final class HedgePolicy {
                         && ++responseCount * 2 >= expensiveCount
                         && medianNanos < 0) {
                     medianNanos = ticker.getObservedNanos() - attempt.sentNanos;
+                    if (batch.getMode() == Query.Mode.SHARED) {
+                        typicalNanos += (medianNanos - typicalNanos) / TYPICAL_SAMPLE_COUNT;
+                    }
                 }
                 callback.accept(response);
             });
@@ -123,7 +129,8 @@ public final class HedgePolicy {
         }
 
         private boolean shouldHedge(Attempt attempt) {
-            if (medianNanos >= 0 && getAge(attempt) > medianNanos + medianNanos / 2 + PROBE_SLACK_NANOS) {
+            long expectedNanos = getExpectedNanos();
+            if (expectedNanos >= 0 && getAge(attempt) > expectedNanos + expectedNanos / 2 + PROBE_SLACK_NANOS) {
                 detector.probeLateNode(attempt.nodeId);
             }
             return (detector.isSuspected(attempt.nodeId) || isStraggler(attempt))
@@ -133,8 +140,13 @@ public final class HedgePolicy {
         /** Bulk work waits behind interactive work, so its delay says little about a node. */
         private boolean isStraggler(Attempt attempt) {
             return batch.getMode() != Query.Mode.BULK
-                    && medianNanos >= 0
-                    && getAge(attempt) > 3 * medianNanos + STRAGGLER_SLACK_NANOS;
+                    && getExpectedNanos() >= 0
+                    && getAge(attempt) > 3 * getExpectedNanos() + STRAGGLER_SLACK_NANOS;
+        }
+
+        /** Returns -1 until half of the responses are in. A single request can only be compared with earlier rounds. */
+        private long getExpectedNanos() {
+            return medianNanos < 0 && expensiveCount == 1 ? typicalNanos : medianNanos;
         }
 
         private long getAge(Attempt attempt) {
@@ -147,6 +159,7 @@ public final class HedgePolicy {
     private final FailureDetector detector;
     private final Counter hedgeCounter;
     private double tokens = MAX_TOKENS;
+    private long typicalNanos;
 
     public HedgePolicy(RpcClient rpc, MeterRegistry metrics) {
         this.rpc = rpc;

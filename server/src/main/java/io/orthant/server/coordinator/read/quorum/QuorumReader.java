@@ -25,9 +25,9 @@ public final class QuorumReader {
      */
     final Map<Long, String> fallbackEvaluators = new HashMap<>();
 
-    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, HedgePolicy hedgePolicy) {
+    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc) {
         this.view = view;
-        this.hedgePolicy = hedgePolicy;
+        hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         loop = environment.loop();
         ticker = rpc.getTicker();
         detector = rpc.getDetector();

@@ -36,8 +36,10 @@ public final class FailureDetector {
 
     private static final long DOWN_NANOS = MILLISECONDS.toNanos(1_500);
 
-    /** How long a node that answers probes but loses hedges is avoided. */
-    private static final long SLOW_PENALTY_NANOS = MILLISECONDS.toNanos(200);
+    /** How long a node that answers probes but loses a hedge is avoided; it doubles each time that this recurs at once. */
+    private static final long MIN_PENALTY_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long MAX_PENALTY_NANOS = MILLISECONDS.toNanos(6_400);
 
     private static final int RECOVERY_PROBE_COUNT = 2;
     private static final long NEVER = Long.MIN_VALUE;
@@ -53,6 +55,7 @@ public final class FailureDetector {
 
         long lastHeardNanos;
         long penaltyEndNanos;
+        long penaltyNanos;
         int missingProbeCount;
         boolean isDisconnected;
         boolean hasNewTimeout;
@@ -133,7 +136,14 @@ public final class FailureDetector {
     public void recordLostHedge(String nodeId) {
         Peer peer = getPeer(nodeId);
         markSuspected(peer);
-        peer.penaltyEndNanos = loop.getNanoTime() + SLOW_PENALTY_NANOS;
+        long now = loop.getNanoTime();
+        long sincePenaltyNanos = now - peer.penaltyEndNanos;
+        if (sincePenaltyNanos >= 0) {
+            boolean hasRecurred = sincePenaltyNanos < 3 * MIN_PENALTY_NANOS;
+            peer.penaltyNanos =
+                    Math.clamp(hasRecurred ? 2 * peer.penaltyNanos : 0, MIN_PENALTY_NANOS, MAX_PENALTY_NANOS);
+            peer.penaltyEndNanos = now + peer.penaltyNanos;
+        }
     }
 
     void recordDisconnect(String nodeId) {

@@ -1,0 +1,130 @@
+package io.orthant.server.coordinator.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.ReadCluster.TestNode;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.simulated.*;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Counts while updates stream in and one node fails. Latencies are in simulated time, so they are deterministic. */
+class CountsUnderFaultsTest {
+    private static final long RANGE_SIZE = 1 << 20;
+    private static final int RANGE_COUNT = 6;
+    private static final int NODE_COUNT = 7;
+
+    enum Fault {
+        PAUSE,
+        KILL,
+        CUT,
+        SLOW_NETWORK,
+        SLOW_WORKERS
+    }
+
+    private ReadCluster cluster;
+    private Simulation simulation;
+    private List<TestNode> entryNodes;
+    private long sentCount;
+    private long acknowledgedCount;
+    private long maxLatencyNanos;
+
+    static Stream<Arguments> listFaults() {
+        return Stream.of(FanOut.DIRECT, FanOut.FORWARD, FanOut.TREE)
+                .flatMap(fanOut -> Stream.of(Fault.values()).map(fault -> Arguments.of(fanOut, fault)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFaults")
+    void countsStayFreshAndDoNotWaitForAnElection(FanOut fanOut, Fault fault) {
+        startCluster(Long.getLong("seed", 1), fanOut);
+        // The first node leads ranges, and it is a delegate in both designs.
+        TestNode victim = cluster.nodes.getFirst();
+        assertThat(cluster.listRanges()).map(RangeInfo::leaderNodeId).contains(victim.getNodeId());
+        entryNodes = cluster.nodes.subList(1, NODE_COUNT);
+        runLoad(Duration.ofMillis(300), () -> true);
+        simulation.schedule(MILLISECONDS.toNanos(50), () -> injectFault(fault, victim));
+        runLoad(Duration.ofSeconds(2), () -> true);
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = FanOut.class,
+            names = {"DIRECT", "TREE"})
+    void splitsAndMovesCostOnlyRetries(FanOut fanOut) {
+        startCluster(Long.getLong("seed", 2), fanOut);
+        ClusterAdmin admin = cluster.nodes.getFirst().admin();
+        for (int index = 0; index < RANGE_COUNT; index++) {
+            CompletableFuture<Void> split = admin.split(index * RANGE_SIZE + RANGE_SIZE / 2, ReadCluster.ADMIN_TIMEOUT);
+            runLoad(Duration.ZERO, split::isDone);
+            split.join();
+            RangeInfo range = cluster.listRanges().get(2 * index + 1);
+            String source = range.getVoterNodeIds().get(index % 3);
+            CompletableFuture<Void> move = admin.move(
+                    range.descriptor().getRangeId(),
+                    source,
+                    cluster.getNodeExcept(range.getVoterNodeIds()).getNodeId(),
+                    ReadCluster.ADMIN_TIMEOUT);
+            runLoad(Duration.ZERO, move::isDone);
+            move.join();
+        }
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    private void startCluster(long seed, FanOut fanOut) {
+        cluster = new ReadCluster(seed, NODE_COUNT, fanOut).createRanges(RANGE_COUNT, RANGE_SIZE);
+        simulation = cluster.simulation;
+        entryNodes = cluster.nodes;
+        cluster.addUsers("a");
+    }
+
+    private void injectFault(Fault fault, TestNode victim) {
+        switch (fault) {
+            case PAUSE -> victim.process().pause();
+            case KILL -> victim.machine().killProcess();
+            case CUT -> simulation.getNetwork().isolateNode(victim.getNodeId());
+            case SLOW_NETWORK ->
+                simulation
+                        .getNetwork()
+                        .setInterceptor(
+                                (sender, _, _) -> sender.equals(victim.getNodeId()) ? MILLISECONDS.toNanos(150) : 0);
+            case SLOW_WORKERS -> victim.machine().setMaxWorkerDelayNanos(MILLISECONDS.toNanos(400));
+        }
+    }
+
+    /** Every 2 ms, adds one new user and starts one count. */
+    private void runLoad(Duration minimumDuration, BooleanSupplier isFinished) {
+        List<CompletableFuture<?>> checks = new ArrayList<>();
+        long endNanos = simulation.getNanoTime() + minimumDuration.toNanos();
+        while (simulation.getNanoTime() < endNanos || !isFinished.getAsBoolean()) {
+            TestNode entry = entryNodes.get(simulation.getRandom().nextInt(entryNodes.size()));
+            long userId = sentCount % (2 * RANGE_COUNT) * (RANGE_SIZE / 2) + sentCount;
+            sentCount++;
+            CompletableFuture<?> _ = ReadCluster.startAdd(entry, "a", userId).thenRun(() -> acknowledgedCount++);
+            long minimum = acknowledgedCount;
+            long startNanos = simulation.getNanoTime();
+            checks.add(entry.queries()
+                    .count("a", new ReadOptions(IdInterval.ALL, true, 5_000))
+                    .thenAccept(response -> {
+                        assertThat(response.count()).isBetween(minimum, sentCount);
+                        maxLatencyNanos = Math.max(maxLatencyNanos, simulation.getNanoTime() - startNanos);
+                    }));
+            simulation.runFor(Duration.ofMillis(2));
+        }
+        checks.forEach(simulation::awaitResult);
+        assertThat(checks).isNotEmpty();
+    }
+}

@@ -1,0 +1,125 @@
+package io.orthant.server.coordinator.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.simulated.*;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Counts the messages, bytes and peers of the read protocol per node. The system properties {@code nodes}, {@code
+ * ranges}, {@code rate} and {@code fanouts} give the tables of journal/fan-out.md.
+ */
+class FanOutTrafficTest {
+    private static final int NODE_COUNT = Integer.getInteger("nodes", 60);
+    private static final int RANGE_COUNT = Integer.getInteger("ranges", 60);
+    private static final int COUNTS_PER_SECOND = Integer.getInteger("rate", 600);
+    private static final long RANGE_SIZE = 1 << 20;
+
+    /** As long as a typical query of the reference workload. */
+    private static final String EXPRESSION =
+            "(a OR tag-0012 OR tag-0345 OR tag-0007) AND (a OR tag-1234 OR tag-0002 OR tag-0099)"
+                    + " AND NOT (tag-0031 OR tag-4711 OR tag-0005 OR tag-0250 OR tag-0017)";
+
+    private static final class NodeTraffic {
+        long messageCount;
+        long byteCount;
+        final Set<String> peers = new HashSet<>();
+    }
+
+    @Test
+    void treeNeedsFewerMessagesThanAQueryHasReplicaNodes() {
+        for (String name : System.getProperty("fanouts", "AUTOMATIC").split(",", -1)) {
+            FanOut fanOut = FanOut.valueOf(name);
+            Collection<NodeTraffic> traffic = measureTraffic(fanOut);
+            if (fanOut == FanOut.AUTOMATIC) {
+                assertThat(getQuantile(traffic, node -> node.peers.size(), 0.5)).isLessThan(NODE_COUNT / 3);
+            }
+        }
+    }
+
+    private static Collection<NodeTraffic> measureTraffic(FanOut fanOut) {
+        ReadCluster cluster = new ReadCluster(1, NODE_COUNT, fanOut, true);
+        Simulation simulation = cluster.simulation;
+        simulation.awaitResult(cluster.nodes
+                .getFirst()
+                .admin()
+                .prepareImport(new IdInterval(0, RANGE_COUNT * RANGE_SIZE - 1), RANGE_COUNT * (100L << 20)));
+        cluster.addUsers(
+                "a",
+                LongStream.range(0, RANGE_COUNT)
+                        .map(index -> index * RANGE_SIZE)
+                        .toArray());
+        simulation.runFor(Duration.ofSeconds(Integer.getInteger("settle", 5)));
+        runOneSecond(cluster);
+        Map<String, NodeTraffic> trafficByNodeId = new HashMap<>();
+        simulation.getNetwork().setObserver((sender, receiver, _, message, byteCount) -> {
+            if (message instanceof Message) {
+                for (String nodeId : List.of(sender, receiver)) {
+                    NodeTraffic node = trafficByNodeId.computeIfAbsent(nodeId, _ -> new NodeTraffic());
+                    node.messageCount++;
+                    node.byteCount += byteCount;
+                    node.peers.add(nodeId.equals(sender) ? receiver : sender);
+                }
+            }
+        });
+        List<Long> latencies = runOneSecond(cluster);
+        Collection<NodeTraffic> traffic = trafficByNodeId.values();
+        System.out.printf(
+                "%s nodes=%d ranges=%d replica_sets=%d rate=%d: pairs/count=%.1f; per node (median, max): pairs/s=%d, %d; KB/s=%d, %d; peers=%d, %d; p99=%.1f ms%n",
+                fanOut,
+                NODE_COUNT,
+                cluster.listRanges().size(),
+                cluster.listRanges().stream()
+                        .map(range -> Set.copyOf(range.getVoterNodeIds()))
+                        .distinct()
+                        .count(),
+                COUNTS_PER_SECOND,
+                traffic.stream().mapToLong(node -> node.messageCount).sum() / 4.0 / COUNTS_PER_SECOND,
+                getQuantile(traffic, node -> node.messageCount / 2, 0.5),
+                getQuantile(traffic, node -> node.messageCount / 2, 1),
+                getQuantile(traffic, node -> node.byteCount / 1000, 0.5),
+                getQuantile(traffic, node -> node.byteCount / 1000, 1),
+                getQuantile(traffic, node -> node.peers.size(), 0.5),
+                getQuantile(traffic, node -> node.peers.size(), 1),
+                getQuantile(latencies, latency -> latency, 0.99) / 1e6);
+        return traffic;
+    }
+
+    private static List<Long> runOneSecond(ReadCluster cluster) {
+        Simulation simulation = cluster.simulation;
+        List<CompletableFuture<Long>> latencies = new ArrayList<>();
+        for (int index = 0; index < COUNTS_PER_SECOND; index++) {
+            long startNanos = simulation.getNanoTime();
+            latencies.add(cluster.nodes
+                    .get(simulation.getRandom().nextInt(NODE_COUNT))
+                    .queries()
+                    .count(EXPRESSION, new ReadOptions(IdInterval.ALL, true, 5_000))
+                    .thenApply(response -> {
+                        assertThat(response.count()).isEqualTo(RANGE_COUNT);
+                        return simulation.getNanoTime() - startNanos;
+                    }));
+            simulation.runFor(
+                    Duration.ofNanos((long) (simulation.getRandom().nextExponential() * 1e9 / COUNTS_PER_SECOND)));
+        }
+        return latencies.stream().map(simulation::awaitResult).toList();
+    }
+
+    private static <T> long getQuantile(Collection<T> items, ToLongFunction<T> metric, double quantile) {
+        long[] sorted = items.stream().mapToLong(metric).sorted().toArray();
+        return sorted[(int) (quantile * (sorted.length - 1))];
+    }
+}

@@ -1,0 +1,324 @@
+package io.orthant.server.coordinator.read;
+
+import static io.orthant.server.coordinator.read.ReadCluster.EVERYWHERE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.PortableRoaring;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.*;
+import io.orthant.client.api.BreakdownResponse;
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagSelection;
+import io.orthant.client.api.TagsResponse;
+import io.orthant.client.api.UsersResponse;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.simulated.*;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares every kind of query with sorted sets, and checks its errors. */
+class QueryResultsTest {
+    private static final long RANGE_SIZE = 1 << 22;
+    private static final int RANGE_COUNT = 4;
+
+    private final ReadCluster cluster = new ReadCluster(1, 12, FanOut.DIRECT).createRanges(RANGE_COUNT, RANGE_SIZE);
+    private final Simulation simulation = cluster.simulation;
+    private final QueryCoordinator queries = cluster.nodes.getLast().queries();
+    private final Map<String, TreeSet<Long>> model = new TreeMap<>(TagNames.ORDER);
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.05})
+    void resultsEqualTheModel(double lossRate) throws IOException {
+        SplittableRandom random = new SplittableRandom(2);
+        for (String tag : List.of("a", "b", "age:1", "age:2", "age:\uFFFD", "age:\uD83D\uDE00", "x".repeat(256))) {
+            addUsers(
+                    tag,
+                    random.longs(random.nextInt(1, 600), 0, 1_000)
+                            .map(value -> value * 17_000)
+                            .toArray());
+        }
+        addUsers("a", 1L << 40, Long.MAX_VALUE);
+        addUsers("only last", Long.MAX_VALUE - 1);
+        simulation.getNetwork().setFaults(new SimulatedNetwork.Faults(lossRate, lossRate, lossRate, 20_000_000));
+        for (IdInterval interval : List.of(
+                IdInterval.ALL,
+                new IdInterval(17_000, 2 * RANGE_SIZE + 5),
+                new IdInterval(1L << 40, 1L << 40),
+                new IdInterval(5, 4))) {
+            ReadOptions options = new ReadOptions(interval, false, 30_000);
+            long[] a = select("a", interval, _ -> true);
+            long[] b = select("b", interval, _ -> true);
+            long both = select("a", interval, model.get("b")::contains).length;
+            long[] audience = select("a", interval, id -> !model.get("b").contains(id));
+            String expression = "a AND NOT b AND NOT 'only last'";
+
+            assertThat(simulation.awaitResult(queries.count(expression, options)))
+                    .isEqualTo(new CountResponse(audience.length, null));
+            assertThat(simulation
+                            .awaitResult(queries.countAll(List.of("a", "a AND b"), options))
+                            .counts())
+                    .containsExactly(a.length, both);
+            assertThat(simulation
+                            .awaitResult(queries.computeOverlap(List.of("a", "b"), options))
+                            .counts())
+                    .isDeepEqualTo(new long[][] {{a.length, both}, {both, b.length}});
+            assertThat(readPages(expression, options)).containsExactly(audience);
+            assertThat(readExport(
+                            openExport(queries, expression, ExportFormat.TEXT, options), ExportFormat.TEXT, () -> {}))
+                    .containsExactly(audience);
+            assertThat(readExport(
+                            openExport(queries, expression, ExportFormat.ROARING64, options),
+                            ExportFormat.ROARING64,
+                            () -> {}))
+                    .containsExactly(audience);
+            assertThat(simulation.awaitResult(queries.planExport(expression, options)).parts().stream()
+                            .mapToLong(ExportPlan.Part::count)
+                            .sum())
+                    .isEqualTo(audience.length);
+
+            List<TagCount> expected = model.keySet().stream()
+                    .map(tag -> new TagCount(tag, select(tag, interval, model.get("a")::contains).length))
+                    .filter(tagCount -> tagCount.count() > 0)
+                    .sorted(Comparator.comparingLong(TagCount::count).reversed())
+                    .toList();
+            BreakdownResponse breakdown =
+                    simulation.awaitResult(queries.computeBreakdown("a", TagSelection.ALL, options));
+            assertThat(breakdown.count()).isEqualTo(a.length);
+            assertThat(breakdown.tags())
+                    .filteredOn(tagCount -> tagCount.count() > 0)
+                    .isEqualTo(expected);
+            assertThat(simulation
+                            .awaitResult(queries.computeBreakdown(
+                                    "a",
+                                    TagSelection.ofTags(List.of("b", "a", "b")).withTop(1),
+                                    options))
+                            .tags())
+                    .containsExactly(new TagCount("a", a.length));
+        }
+        List<TagCount> listed = new ArrayList<>();
+        String fromTag = null;
+        do {
+            TagsResponse page = simulation.awaitResult(queries.listTags("", fromTag, 3, EVERYWHERE));
+            listed.addAll(page.tags());
+            fromTag = page.nextTag();
+        } while (fromTag != null);
+        assertThat(listed)
+                .isEqualTo(model.keySet().stream()
+                        .map(tag -> new TagCount(tag, model.get(tag).size()))
+                        .toList());
+    }
+
+    @Test
+    void unknownTagNamesNearMatches() {
+        addUsers("churned", 3 * RANGE_SIZE);
+        ReadOptions firstRange = new ReadOptions(new IdInterval(0, 9), false, 5_000);
+        assertThat(awaitError(queries.count("chruned", firstRange), ErrorCode.UNKNOWN_TAG)
+                        .getDetail())
+                .contains("chruned", "churned");
+        awaitError(queries.count("ANY(x*)", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        awaitError(queries.verifyTags("churned OR x", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        awaitError(
+                queries.computeBreakdown("ALL", TagSelection.ofTags(List.of("x")), EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        assertThat(simulation.awaitResult(queries.count("churned OR ANY(ch*) OR ANY(\"\"*)", firstRange)))
+                .isEqualTo(new CountResponse(0, null));
+        assertThat(simulation
+                        .awaitResult(queries.count("NOT x", new ReadOptions(IdInterval.ALL, true, 5_000)))
+                        .count())
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostMajorityFailsOnlyItsRange(boolean isKilled) {
+        addUsers("a", 1, RANGE_SIZE);
+        addUsers("b", RANGE_SIZE);
+        addUsers("c", 2 * RANGE_SIZE);
+        List<String> victims = cluster.listRanges().get(1).getVoterNodeIds().subList(0, 2);
+        for (String nodeId : victims) {
+            if (isKilled) {
+                cluster.getNode(nodeId).machine().killProcess();
+            } else {
+                cluster.getNode(nodeId).process().pause();
+            }
+        }
+        assertThat(awaitError(queries.count("a", EVERYWHERE), ErrorCode.RANGE_UNAVAILABLE)
+                        .getFailedRanges())
+                .containsExactly(new FailedRange(RANGE_SIZE, 2 * RANGE_SIZE, null));
+        ReadOptions firstRange = new ReadOptions(new IdInterval(0, RANGE_SIZE - 1), false, 100);
+        assertThat(simulation.awaitResult(queries.count("a OR b OR c", firstRange)))
+                .isEqualTo(new CountResponse(1, List.of("b")));
+
+        if (isKilled) {
+            cluster.restartNode(victims.getFirst());
+            simulation.runFor(Duration.ofSeconds(5));
+        } else {
+            cluster.getNode(victims.getFirst()).process().resume();
+        }
+        assertThat(simulation.awaitResult(queries.count("a", EVERYWHERE)).count())
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(ExportFormat.class)
+    void exportSurvivesSplitAndFailoverOfLaterRange(ExportFormat format) throws IOException {
+        long[] audience = LongStream.range(0, RANGE_COUNT * RANGE_SIZE / 128)
+                .map(value -> value * 128)
+                .toArray();
+        cluster.addUsers("a", audience);
+        QueryCoordinator entry = cluster.nodes.getFirst().queries();
+        long[] exported = readExport(openExport(entry, "a", format, EVERYWHERE), format, () -> {
+            simulation.awaitResult(
+                    cluster.nodes.getFirst().admin().split(3 * RANGE_SIZE + RANGE_SIZE / 2, ReadCluster.ADMIN_TIMEOUT));
+            cluster.getNode(cluster.listRanges().get(3).leaderNodeId())
+                    .machine()
+                    .killProcess();
+        });
+        assertThat(exported).isEqualTo(audience);
+    }
+
+    @Test
+    void exportFailsIfAHalfSentVersionIsLost() {
+        cluster.addUsers(
+                "a",
+                LongStream.range(0, RANGE_SIZE / 8)
+                        .map(value -> RANGE_SIZE + value * 8)
+                        .toArray());
+        ExportStream stream = openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE);
+        assertThatThrownBy(() -> readExport(stream, ExportFormat.TEXT, () -> {
+                    cluster.addUsers("a", RANGE_SIZE + 1, 2 * RANGE_SIZE - 1);
+                    cluster.getNode(cluster.listRanges().get(1).leaderNodeId())
+                            .machine()
+                            .killProcess();
+                }))
+                .hasMessageContaining("range_unavailable");
+    }
+
+    @Test
+    void breakdownRestartsWhenANodeOfItsTreePauses() {
+        addUsers("a", 1, RANGE_SIZE, 2 * RANGE_SIZE);
+        ReadCluster.TestNode victim =
+                cluster.getNode(cluster.listRanges().get(1).leaderNodeId());
+        simulation.getNetwork().setObserver((_, _, _, message, _) -> {
+            if (message instanceof Message.Call call && call.request() instanceof Request.CountTags) {
+                victim.process().pause();
+            }
+        });
+        assertThat(simulation
+                        .awaitResult(queries.computeBreakdown("a", TagSelection.ALL, EVERYWHERE))
+                        .tags())
+                .containsExactly(new TagCount("a", 3));
+    }
+
+    @Test
+    void burstSharesFramesAndIsNotRefused() {
+        addUsers("a", 1, RANGE_SIZE);
+        AtomicInteger callCount = new AtomicInteger();
+        simulation
+                .getNetwork()
+                .setObserver((_, _, _, message, _) -> callCount.addAndGet(message instanceof Message.Call ? 1 : 0));
+        List<CompletableFuture<CountResponse>> counts = IntStream.range(0, 300)
+                .mapToObj(_ -> queries.count("a", EVERYWHERE))
+                .toList();
+        assertThat(counts)
+                .allSatisfy(count ->
+                        assertThat(simulation.awaitResult(count).count()).isEqualTo(2));
+        assertThat(callCount.get())
+                .as("a majority of each range, per batch of 128")
+                .isLessThanOrEqualTo(3 * 2 * RANGE_COUNT);
+    }
+
+    @Test
+    void exportsAreLimitedUntilTheyAreClosed() {
+        addUsers("a", 1);
+        List<CompletableFuture<ExportStream>> exports = IntStream.range(0, 500)
+                .mapToObj(_ -> queries.openExport("a", ExportFormat.TEXT, EVERYWHERE))
+                .toList();
+        awaitError(exports.getLast(), ErrorCode.OVERLOADED);
+        exports.subList(0, 300).forEach(export -> simulation.awaitResult(export).close());
+        assertThat(openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE).getUnverifiedTags())
+                .isEmpty();
+    }
+
+    private void addUsers(String tag, long... userIds) {
+        cluster.addUsers(tag, userIds);
+        Arrays.stream(userIds).forEach(model.computeIfAbsent(tag, _ -> new TreeSet<>())::add);
+    }
+
+    private long[] select(String tag, IdInterval interval, Predicate<Long> filter) {
+        return model.get(tag).stream()
+                .filter(interval::contains)
+                .filter(filter)
+                .mapToLong(Long::longValue)
+                .toArray();
+    }
+
+    private long[] readPages(String expression, ReadOptions options) {
+        LongStream.Builder ids = LongStream.builder();
+        for (Long fromId = options.interval().firstId(); fromId != null; ) {
+            ReadOptions rest = new ReadOptions(
+                    new IdInterval(fromId, options.interval().lastId()), false, options.timeoutMillis());
+            UsersResponse page = simulation.awaitResult(queries.listUsers(expression, 37, rest));
+            assertThat(page.userIds().length).isBetween(page.nextId() == null ? 0 : 37, 37);
+            Arrays.stream(page.userIds()).forEach(ids);
+            fromId = page.nextId();
+        }
+        return ids.build().toArray();
+    }
+
+    private ExportStream openExport(
+            QueryCoordinator entry, String expression, ExportFormat format, ReadOptions options) {
+        return simulation.awaitResult(entry.openExport(expression, format, options));
+    }
+
+    private long[] readExport(ExportStream stream, ExportFormat format, Runnable afterFirstBlock) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        for (ByteBuffer block; (block = simulation.awaitResult(stream.readBlock())) != null; ) {
+            if (output.size() == 0) {
+                afterFirstBlock.run();
+            }
+            output.write(block.array(), block.position(), block.remaining());
+        }
+        return format == ExportFormat.TEXT
+                ? output.toString(StandardCharsets.US_ASCII)
+                        .lines()
+                        .mapToLong(Long::parseLong)
+                        .toArray()
+                : PortableRoaring.decode(output.toByteArray(), true).toArray();
+    }
+
+    private OrthantException awaitError(CompletableFuture<?> query, ErrorCode expectedCode) {
+        simulation.waitUntil(query::isDone, Duration.ofSeconds(10));
+        OrthantException error = OrthantException.from(query.exceptionNow());
+        assertThat(error.getCode()).as(error.getDetail()).isEqualTo(expectedCode);
+        return error;
+    }
+}

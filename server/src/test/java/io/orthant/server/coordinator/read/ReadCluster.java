@@ -1,0 +1,158 @@
+package io.orthant.server.coordinator.read;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteMessages;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.Placement;
+import io.orthant.server.placement.PlacementMessages;
+import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.replica.ReplicaHost;
+import io.orthant.server.replica.ReplicaMessages;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.simulated.*;
+import io.orthant.server.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Simulated nodes with real replicas and placement. By default, ranges change only when a test says so. */
+final class ReadCluster {
+    static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(100);
+    static final ReadOptions EVERYWHERE = new ReadOptions(IdInterval.ALL, false, 5_000);
+
+    private static final RecordCodec CODEC = new RecordCodec(
+            Stream.of(ReplicaMessages.TYPES, PlacementMessages.TYPES, WriteMessages.TYPES, ReadMessages.TYPES)
+                    .flatMap(List::stream)
+                    .toList());
+
+    record TestNode(
+            SimulatedMachine machine,
+            SimulatedProcess process,
+            ClusterAdmin admin,
+            WriteCoordinator writes,
+            QueryCoordinator queries) {
+        String getNodeId() {
+            return machine.getNodeId();
+        }
+    }
+
+    final Simulation simulation;
+    final List<TestNode> nodes = new ArrayList<>();
+    private final FanOut fanOut;
+
+    private final boolean isAutomatic;
+
+    ReadCluster(long seed, int nodeCount, FanOut fanOut) {
+        this(seed, nodeCount, fanOut, false);
+    }
+
+    ReadCluster(long seed, int nodeCount, FanOut fanOut, boolean isAutomatic) {
+        this.fanOut = fanOut;
+        this.isAutomatic = isAutomatic;
+        simulation = new Simulation(seed, CODEC);
+        simulation.getNetwork().requireJoin();
+        for (int index = 1; index <= nodeCount; index++) {
+            nodes.add(startNode(simulation.addMachine("n" + index)));
+        }
+        simulation.awaitResult(nodes.getFirst().admin().initialize(nodeCount, ADMIN_TIMEOUT));
+        simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    /** Cuts ranges of {@code rangeSize} IDs, and moves a replica of each so that they lie on different nodes. */
+    ReadCluster createRanges(int rangeCount, long rangeSize) {
+        for (int index = 1; index < rangeCount; index++) {
+            simulation.awaitResult(nodes.getFirst().admin().split(index * rangeSize, ADMIN_TIMEOUT));
+        }
+        for (int index = 0; index < rangeCount; index++) {
+            List<String> targets = new ArrayList<>();
+            for (int offset = 0; offset < 3; offset++) {
+                targets.add(nodes.get((3 * index + offset) % nodes.size()).getNodeId());
+            }
+            RangeInfo range = listRanges().get(index);
+            List<String> sources = new ArrayList<>(range.getVoterNodeIds());
+            sources.removeAll(targets);
+            targets.removeAll(range.getVoterNodeIds());
+            for (String source : sources) {
+                simulation.awaitResult(nodes.getFirst()
+                        .admin()
+                        .move(range.descriptor().getRangeId(), source, targets.removeFirst(), ADMIN_TIMEOUT));
+            }
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+        return this;
+    }
+
+    List<RangeInfo> listRanges() {
+        return simulation.awaitResult(nodes.getFirst().admin().listRanges());
+    }
+
+    TestNode getNode(String nodeId) {
+        return nodes.get(Integer.parseInt(nodeId.substring(1)) - 1);
+    }
+
+    TestNode getNodeExcept(Collection<String> nodeIds) {
+        return nodes.stream()
+                .filter(node -> !nodeIds.contains(node.getNodeId()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void restartNode(String nodeId) {
+        TestNode stopped = getNode(nodeId);
+        nodes.set(nodes.indexOf(stopped), startNode(stopped.machine()));
+    }
+
+    static CompletableFuture<Void> startAdd(TestNode node, String tag, long... userIds) {
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, tag, IdSet.of(userIds))
+                .build();
+        return node.writes().update(batch, WriteOptions.withTimeout(Duration.ofSeconds(30)));
+    }
+
+    void addUsers(String tag, long... userIds) {
+        simulation.awaitResult(startAdd(nodes.getFirst(), tag, userIds));
+    }
+
+    double sumCounter(String name) {
+        return nodes.stream()
+                .mapToDouble(node ->
+                        node.process().getEnvironment().metrics().counter(name).count())
+                .sum();
+    }
+
+    private TestNode startNode(SimulatedMachine machine) {
+        SimulatedProcess process = machine.startProcess(512L << 20, new SimpleMeterRegistry());
+        Environment environment = process.getEnvironment();
+        Transport transport = process.getTransport();
+        String seed = (nodes.isEmpty() ? machine : nodes.getFirst().machine()).getAddress();
+        PlacementOptions options = new PlacementOptions(
+                machine.getAddress(),
+                "http://" + machine.getNodeId(),
+                "",
+                List.of(seed),
+                PlacementOptions.DEFAULT_RANGE_BYTES,
+                isAutomatic);
+        ReplicaHost replicas = new ReplicaHost(environment, transport, false);
+        Placement placement = new Placement(environment, transport, replicas, options);
+        WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView());
+        QueryCoordinator queries = new QueryCoordinator(environment, transport, replicas, placement.getView(), fanOut);
+        environment.loop().execute(() -> {
+            placement.start();
+            replicas.start();
+            writes.start();
+            queries.start();
+        });
+        return new TestNode(machine, process, placement.getAdmin(), writes, queries);
+    }
+}
