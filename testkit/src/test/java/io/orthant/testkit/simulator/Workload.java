@@ -147,7 +147,7 @@ final class Workload {
         String source = drawVoter(range);
         String target = cluster.drawNode(random).getNodeId();
         Duration timeout = drawTimeout();
-        if (!source.equals(target)) {
+        if (range.configuration().findMember(target) == null) {
             drawEndpoint()
                     .sendRequest(
                             "move range " + range.getRangeId() + " from " + source + " to " + target,
