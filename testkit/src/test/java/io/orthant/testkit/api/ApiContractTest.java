@@ -1,0 +1,199 @@
+package io.orthant.testkit.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orthant.bitmap.ids.PortableRoaring;
+import io.orthant.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The documented requests and responses, on three node processes. Tests that write use their own tags and IDs. */
+class ApiContractTest {
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+    private static TestCluster cluster;
+    private static ApiClient writer;
+    private static ApiClient api;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.builder(directory).nodeCount(3).start();
+        writer = new ApiClient(HTTP, cluster.getUrl("n2"), null);
+        api = new ApiClient(HTTP, cluster.getUrl("n3"), null);
+        api.post("/v1/admin/split", "{'at_id': 65536}").expectJson("{}");
+        writer.post("/v1/updates", """
+                {'updates': [{'op': 'add', 'tag': 'a', 'user_ids': [1, 2, 70000, '9223372036854775807']},
+                             {'op': 'add', 'tag': 'bought shoes', 'user_ids': [2, 3, 3, 70000]},
+                             {'op': 'add', 'tag': 'age:18-24', 'user_ids': [1]},
+                             {'op': 'add', 'tag': 'age:25-34', 'user_ids': [2, 3, 70000]},
+                             {'op': 'remove', 'tag': 'age:25-34', 'user_ids': [3]}]}""").expectJson("{'update_count': 13}");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        HTTP.close();
+        cluster.close();
+    }
+
+    @Test
+    void countsAudiences() {
+        api.post("/v1/count", "{'expression': 'a but not “bought shoes”'}").expectJson("{'count': 2}");
+        api.post("/v1/count", "{'expression': 'a', 'from_id': 2, 'to_id': '70000'}")
+                .expectJson("{'count': 1}");
+        api.post("/v1/count", "{'expression': 'a', 'from_id': 2, 'to_id': 2}").expectJson("{'count': 0}");
+        api.post("/v1/count", "{'expression': 'a OR typo', 'allow_unknown_tags': true}")
+                .expectJson("{'count': 4}");
+        api.post("/v1/counts", "{'expressions': ['ANY(age:*)', 'AT_LEAST(2, age:*, a)', 'NOT a AND “bought shoes”']}")
+                .expectJson("{'counts': [3, 3, 1]}");
+        api.post("/v1/overlap", "{'expressions': ['a', '“bought shoes”']}").expectJson("{'counts': [[4, 2], [2, 3]]}");
+    }
+
+    @Test
+    void breaksDownAndListsTags() {
+        api.post("/v1/breakdown", "{'expression': 'a', 'prefix': 'age:', 'top': 1}")
+                .expectJson("{'count': 4, 'tags': [{'tag': 'age:25-34', 'count': 2}]}");
+        api.post("/v1/breakdown", "{'expression': 'a', 'tags': ['bought shoes', 'age:25-34']}")
+                .expectJson(
+                        "{'count': 4, 'tags': [{'tag': 'age:25-34', 'count': 2}, {'tag': 'bought shoes', 'count': 2}]}");
+        api.get("/v1/tags?prefix=age:&limit=1")
+                .expectJson("{'tags': [{'tag': 'age:18-24', 'count': 1}], 'next_tag': 'age:25-34'}");
+        api.get("/v1/tags?prefix=age:&from_tag=age:25-34")
+                .expectJson("{'tags': [{'tag': 'age:25-34', 'count': 2}], 'next_tag': null}");
+    }
+
+    @Test
+    void pagesAndExportsUsers() throws IOException {
+        api.post("/v1/users", "{'expression': 'a', 'limit': 2}").expectJson("{'user_ids': [1, 2], 'next_id': 70000}");
+        api.post("/v1/users", "{'expression': 'a', 'from_id': 70000, 'limit': 1, 'ids_as_strings': true}")
+                .expectJson("{'user_ids': ['70000'], 'next_id': '9223372036854775807'}");
+        api.post("/v1/users", "{'expression': 'a', 'from_id': 9223372036854775807}")
+                .expectJson("{'user_ids': [9223372036854775807], 'next_id': null}");
+        assertThat(api.post("/v1/export", "{'expression': 'a'}").getText())
+                .isEqualTo("1\n2\n70000\n9223372036854775807\n");
+        assertThat(api.post("/v1/export", "{'expression': 'a AND NOT a'}")
+                        .expectSuccess()
+                        .body())
+                .isEmpty();
+        byte[] bitmap = api.post("/v1/export", "{'expression': 'a', 'format': 'roaring64'}")
+                .body();
+        assertThat(PortableRoaring.decode(bitmap, true).toArray()).containsExactly(1, 2, 70000, Long.MAX_VALUE);
+    }
+
+    @Test
+    void exportsPartsOfPlanFromTheirReplicas() {
+        StringBuilder userIds = new StringBuilder();
+        for (JsonNode part : api.post("/v1/export/plan", "{'expression': 'ANY(age:*)'}")
+                .getJson()
+                .get("parts")) {
+            String query = "{'expression': 'ANY(age:*)', 'from_id': %s, 'to_id': %s}"
+                    .formatted(part.get("from_id"), part.get("to_id"));
+            userIds.append(new ApiClient(HTTP, part.at("/urls/0").asText(), null)
+                    .post("/v1/export", query)
+                    .getText());
+        }
+        assertThat(userIds).hasToString("1\n2\n70000\n");
+    }
+
+    @Test
+    void reportsInvalidQueries() {
+        JsonNode problem = api.post("/v1/count", "{'expression': 'a AND )'}")
+                .expectProblem(400, "invalid_expression", "position 7")
+                .getJson();
+        assertThat(problem.get("position").asInt()).isEqualTo(7);
+        api.post("/v1/count", "{'expression': 'age:18-25'}").expectProblem(400, "unknown_tag", "age:18-24");
+        api.post("/v1/export", "{'expression': 'ANY(none*)'}").expectProblem(400, "unknown_tag", "none");
+        api.post("/v1/count", "{}").expectProblem(400, "invalid_request", "\"expression\" is required");
+        api.post("/v1/count", "{'expression': '" + "(".repeat(65) + "'}").expectProblem(413, "limit_exceeded", "64");
+        api.post("/v1/users", "{'expression': 'a', 'limit': 1000001}").expectProblem(413, "limit_exceeded", "1000000");
+        api.post("/v1/breakdown", "{'expression': 'a', 'prefix': 'a', 'tags': []}")
+                .expectProblem(400, "invalid_request", "not both");
+        api.get("/v1/count").expectProblem(405, "invalid_request", "POST");
+        api.get("/v2/count").expectProblem(404, "not_found", "/v2/count");
+    }
+
+    @Test
+    void invalidWriteChangesNothing() {
+        String valid = "{'op': 'add', 'tag': 'never', 'user_ids': [1]}";
+        writer.post("/v1/updates", "{'updates': [" + valid + ", {'op': 'add', 'tag': 'x', 'user_ids': [-1]}]}")
+                .expectProblem(400, "invalid_request", "updates[1].user_ids[0]");
+        writer.post("/v1/updates", "{'updates': [" + valid + "], 'sequence': 1}")
+                .expectProblem(400, "invalid_request", "producer_id");
+        writer.post("/v1/import?format=csv", "user_id,tag\n1,never\n1.5,never\n")
+                .expectProblem(400, "invalid_request", "line 3");
+        writer.post("/v1/import?format=xml", "").expectProblem(400, "invalid_request", "roaring32");
+        writer.post("/v1/tags/save", "{'tag': 'never', 'expression': 'typo'}")
+                .expectProblem(400, "unknown_tag", "typo");
+        writer.post("/v1/tags/save", "{'tag': 'never', 'expression': '('}")
+                .expectProblem(400, "invalid_expression", "position 2");
+        api.post("/v1/count", "{'expression': 'never'}").expectProblem(400, "unknown_tag", "never");
+    }
+
+    @Test
+    void deduplicatesByProducerSequence() {
+        String update =
+                "{'updates': [{'op': '%s', 'tag': 'once', 'user_ids': [100]}], 'producer_id': 'p', 'sequence': %d}";
+        writer.post("/v1/updates", update.formatted("add", 1)).expectJson("{'update_count': 1}");
+        api.post("/v1/updates", update.formatted("add", 1)).expectJson("{'update_count': 1}");
+        writer.post("/v1/updates", update.formatted("remove", 2)).expectJson("{'update_count': 1}");
+        api.post("/v1/updates", update.formatted("add", 1)).expectProblem(409, "conflict", "sequence");
+        api.post("/v1/count", "{'expression': 'once'}").expectJson("{'count': 0}");
+        writer.post("/v1/updates", "{'updates': []}").expectJson("{'update_count': 0}");
+    }
+
+    @Test
+    void importsSavesDeletesAndDrops() {
+        writer.post("/v1/import?format=csv", "user_id,tag\n200,caf\u00e9\n201,caf\u00e9\n")
+                .expectJson("{'update_count': 2}");
+        RoaringBitmap bitmap = RoaringBitmap.bitmapOf(201, 202, 80000);
+        ByteBuffer bytes = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+        bitmap.serialize(bytes);
+        writer.send("POST", "/v1/import?tag=cafe%CC%81&format=roaring32&mode=replace", bytes.array())
+                .expectJson("{'update_count': 3}");
+        writer.post("/v1/tags/save", "{'tag': 'saved', 'expression': 'caf\u00e9'}")
+                .expectJson("{'count': 3}");
+        writer.post("/v1/users/delete", "{'user_ids': [202]}").expectJson("{}");
+        writer.post("/v1/tags/drop", "{'tag': 'caf\u00e9'}").expectJson("{}");
+        api.post("/v1/users", "{'expression': 'saved'}").expectJson("{'user_ids': [201, 80000], 'next_id': null}");
+        api.post("/v1/count", "{'expression': 'caf\u00e9'}").expectProblem(400, "unknown_tag", "caf\u00e9");
+    }
+
+    @Test
+    void describesAndAdministersCluster() {
+        JsonNode range = api.get("/v1/ranges?ids_as_strings=true")
+                .expectSuccess()
+                .getJson()
+                .at("/ranges/0");
+        assertThat(range.get("to_id").textValue()).isEqualTo("65536");
+        assertThat(range.get("replicas")).hasSize(3);
+        assertThat(api.get("/v1/nodes").getJson().findValuesAsText("http_url")).isEqualTo(cluster.getUrls());
+        api.get("/v1/admin/safe-to-stop?node_id=n1").expectSuccess();
+        api.post("/v1/admin/split", "{'at_id': 65536}").expectJson("{}");
+        api.post("/v1/admin/split", "{'at_id': 5}").expectProblem(400, "invalid_request", "5");
+        api.post("/v1/admin/move", "{'range_id': '0', 'from_node': 'n1', 'to_node': 'n9'}")
+                .expectProblem(400, "invalid_request", "n9");
+        api.post("/v1/admin/init", "{'node_count': 3}").expectProblem(409, "conflict", "");
+        api.post("/v1/admin/tokens", "{'name': 'x', 'roles': ['count']}")
+                .expectProblem(409, "conflict", "authentication");
+        api.post("/v1/admin/backup", "{'name': 'first'}").expectSuccess();
+        api.post("/v1/admin/backup/verify", "{'name': 'first'}").expectSuccess();
+    }
+
+    @Test
+    void servesProbesMetricsAndConsole() {
+        api.get("/healthz").expectJson("{}");
+        api.get("/readyz").expectJson("{}");
+        assertThat(api.get("/metrics").getText())
+                .contains("orthant_http_requests_seconds_count{endpoint=\"GET /healthz\",outcome=\"succeeded\"}");
+        assertThat(api.get("/").getText()).contains("console/main.js");
+        api.get("/console/main.js").expectSuccess();
+        api.get("/openapi.yaml").expectSuccess();
+        api.get("/console/missing.js").expectProblem(404, "not_found", "missing.js");
+    }
+}

@@ -1,0 +1,244 @@
+package io.orthant.testkit.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.client.api.Json;
+import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.security.SecurityDirectory;
+import io.orthant.server.security.SecurityOptions;
+import io.orthant.testkit.cluster.TestCluster;
+import io.orthant.testkit.cluster.Waits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** TLS, tokens, roles and the audit log, on three node processes. */
+class SecurityTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final String HOST = "127.0.0.1";
+    private static TestCluster cluster;
+    private static Path securityDirectory;
+    private static HttpClient http;
+    private static ApiClient admin;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.builder(directory)
+                .nodeCount(3)
+                .withOptions(LocalClusterOptions::withSecurity)
+                .start();
+        securityDirectory = cluster.getLauncher().getSecurityDirectory();
+        http = HttpClient.newBuilder().sslContext(createContext(null)).build();
+        admin = new ApiClient(
+                http,
+                cluster.getUrl("n1"),
+                Files.readString(securityDirectory.resolve("admin-token")).strip());
+        admin.post("/v1/updates", "{'updates': [{'op': 'add', 'tag': 'a', 'user_ids': [1, 2]}]}")
+                .expectSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        http.close();
+        cluster.close();
+    }
+
+    @Test
+    void refusesEachOperationToEveryoneWithoutItsRole() {
+        Map<String, ApiClient> clientsByRole = Stream.of("count", "export", "write", "admin")
+                .collect(Collectors.toMap(role -> role, role -> createClient("only-" + role, role)));
+        for (OpenApi.Operation operation : OpenApi.listOperations()) {
+            // With no parameters, an allowed command fails its validation and changes nothing.
+            Function<ApiClient, ApiClient.Reply> call =
+                    client -> client.send(operation.method(), operation.path(), new byte[0]);
+            String required = operation.getRole();
+            if (required.isEmpty()) {
+                call.apply(admin.withToken(null)).expectSuccess();
+                continue;
+            }
+            call.apply(admin.withToken(null)).expectProblem(401, "unauthenticated", "Bearer");
+            call.apply(admin.withToken("orthant_wrong")).expectProblem(401, "unauthenticated", "unknown");
+            clientsByRole.forEach((role, client) -> {
+                if (required.equals("count") || role.equals("admin") || role.equals(required)) {
+                    assertThat(call.apply(client).status())
+                            .as("%s as %s", operation.getName(), role)
+                            .isIn(200, 400);
+                } else {
+                    call.apply(client).expectProblem(403, "forbidden", required);
+                }
+            });
+        }
+    }
+
+    @Test
+    void countRoleCannotSingleOutUsers() {
+        String query = "{'expression': 'a', 'from_id': 1, 'to_id': 2}";
+        ApiClient analyst = createClient("analyst", "count");
+        analyst.post("/v1/count", query).expectProblem(403, "forbidden", "65536");
+        analyst.get("/v1/tags?to_id=2").expectProblem(403, "forbidden", "65536");
+        analyst.post("/v1/count", "{'expression': 'a', 'to_id': 65536}").expectJson("{'count': 2}");
+        createClient("marketer", "export").post("/v1/count", query).expectJson("{'count': 1}");
+    }
+
+    @Test
+    void tokenWorksOnEveryNodeUntilItIsRevoked() {
+        ApiClient local = createClient("temporary", "count");
+        ApiClient remote = new ApiClient(http, cluster.getUrl("n3"), local.token());
+        Waits.waitUntil(
+                "n3 accepts the token",
+                TIMEOUT,
+                () -> remote.get("/v1/identity").status() == 200);
+        assertThat(admin.get("/v1/admin/tokens").getText())
+                .contains("temporary")
+                .doesNotContain(local.token());
+        admin.post("/v1/admin/tokens", "{'name': 'temporary', 'roles': ['admin']}")
+                .expectProblem(409, "conflict", "exists");
+        admin.post("/v1/admin/tokens/revoke", "{'name': 'temporary'}").expectJson("{}");
+        local.get("/v1/identity").expectProblem(401, "unauthenticated", "revoked");
+        Waits.waitUntil(
+                "n3 refuses the token",
+                TIMEOUT,
+                () -> remote.get("/v1/identity").status() == 401);
+        admin.post("/v1/admin/tokens/revoke", "{'name': 'temporary'}").expectProblem(404, "not_found", "temporary");
+    }
+
+    @Test
+    void restartedNodeKnowsTokensWithoutAnyOtherNode() {
+        ApiClient client = createClient("durable", "count");
+        cluster.getNodeIds().forEach(cluster::killNode);
+        cluster.startNode("n1");
+        try {
+            Waits.waitUntil("n1 accepts the token", TIMEOUT, () -> {
+                try {
+                    return client.get("/v1/identity").status() == 200;
+                } catch (CompletionException notListening) {
+                    return false;
+                }
+            });
+        } finally {
+            cluster.startNode("n2");
+            cluster.startNode("n3");
+            cluster.awaitReplication();
+        }
+    }
+
+    @Test
+    void auditsSensitiveCallsAndStoresNoToken() throws IOException {
+        ApiClient exporter = createClient("audited", "export");
+        exporter.post("/v1/export", "{'expression': 'a OR a'}").expectSuccess();
+        exporter.post("/v1/tags/drop", "{'tag': 'a'}").expectProblem(403, "forbidden", "write");
+        admin.post("/v1/users/delete", "{'user_ids': [987654321987]}").expectJson("{}");
+        List<String> events = new ArrayList<>();
+        for (String line : Files.readAllLines(cluster.getDataDirectory("n1").resolve("audit.log"))) {
+            JsonNode event = Json.MAPPER.readTree(line);
+            events.add(Stream.of("principal", "action", "outcome")
+                            .map(name -> event.get(name).asText())
+                            .collect(Collectors.joining(" "))
+                    + " " + event.get("parameters"));
+        }
+        assertThat(events)
+                .endsWith(
+                        "audited POST /v1/export started {\"expression\":\"a OR a\"}",
+                        "audited POST /v1/export succeeded {\"expression\":\"a OR a\"}",
+                        "audited POST /v1/tags/drop forbidden {}",
+                        "bootstrap POST /v1/users/delete started {\"user_ids\":\"1 IDs\"}",
+                        "bootstrap POST /v1/users/delete succeeded {\"user_ids\":\"1 IDs\"}");
+        try (Stream<Path> files = Files.walk(securityDirectory.getParent())) {
+            for (Path file : files.filter(path -> path.toString().matches(".*\\.(log|json)"))
+                    .toList()) {
+                assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain(exporter.token(), admin.token());
+            }
+        }
+    }
+
+    @Test
+    void nodePortNeedsCertificateOfThisCluster(@TempDir Path otherDirectory) throws IOException {
+        SecurityDirectory.create(otherDirectory, List.of(HOST));
+        assertThatIOException().isThrownBy(() -> connectToNodePort(null));
+        assertThatIOException().isThrownBy(() -> connectToNodePort(otherDirectory.resolve(HOST)));
+        SecurityDirectory.create(securityDirectory, List.of("added.invalid"));
+        assertThatNoException().isThrownBy(() -> connectToNodePort(securityDirectory.resolve("added.invalid")));
+    }
+
+    @Test
+    void keepsSecretsPrivateAndOffTheNodes() throws IOException {
+        for (String name : List.of("admin-token", "ca-key.pem", HOST + "/node-key.pem")) {
+            assertThat(Files.getPosixFilePermissions(securityDirectory.resolve(name)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+        assertThat(securityDirectory.resolve(HOST).toFile().list())
+                .containsExactlyInAnyOrder("ca.pem", "node.pem", "node-key.pem", "admin-token.sha256");
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithoutAuthentication() throws IOException {
+        InetAddress wildcard = InetAddress.ofLiteral("0.0.0.0");
+        NodeSecurity none = NodeSecurity.load(SecurityOptions.LOOPBACK_ONLY);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> none.checkBindAddress(wildcard))
+                .withMessageContaining("--security-dir");
+        NodeSecurity.load(new SecurityOptions(securityDirectory.resolve(HOST), false))
+                .checkBindAddress(wildcard);
+    }
+
+    private static ApiClient createClient(String name, String role) {
+        return admin.withToken(admin.post("/v1/admin/tokens", "{'name': '%s', 'roles': ['%s']}".formatted(name, role))
+                .expectSuccess()
+                .getJson()
+                .get("token")
+                .asText());
+    }
+
+    /** In TLS 1.3 a refusal is an alert at the first read. An accepted peer that stays silent is closed normally. */
+    private static void connectToNodePort(@Nullable Path hostDirectory) throws IOException {
+        URI address = URI.create("//" + cluster.getLauncher().getNode("n1").nodeAddress());
+        try (Socket socket =
+                createContext(hostDirectory).getSocketFactory().createSocket(address.getHost(), address.getPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            socket.getInputStream().readAllBytes();
+        } catch (SocketTimeoutException e) {
+            throw new AssertionError("the node kept a silent connection open", e);
+        }
+    }
+
+    private static SSLContext createContext(@Nullable Path hostDirectory) throws IOException {
+        SslContextBuilder builder = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(securityDirectory.resolve("ca.pem").toFile());
+        if (hostDirectory != null) {
+            builder.keyManager(
+                    hostDirectory.resolve("node.pem").toFile(),
+                    hostDirectory.resolve("node-key.pem").toFile());
+        }
+        return ((JdkSslContext) builder.build()).context();
+    }
+}
