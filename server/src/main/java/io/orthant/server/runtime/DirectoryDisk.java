@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryDisk implements Disk, Closeable {
     private static final String LOCK_FILE = ".lock";
 
-    /** The JDK copies a heap buffer into a direct one of equal size, which it then caches per thread. */
-    private static final int MAX_HEAP_WRITE_BYTES = 256 << 10;
+    /**
+     * The JDK copies a heap buffer into a direct one of equal size, which it then caches per thread. Writes of this size
+     * still let the page cache use huge pages.
+     */
+    private static final int MAX_WRITE_BYTES = 2 << 20;
 
     /** A large file is flushed in steps, so that its final fsync does not queue ahead of the log's for long. */
     private static final long MAX_UNSYNCED_BYTES = 8L << 20;
@@ -203,14 +206,12 @@ public final class DirectoryDisk implements Disk, Closeable {
         @Override
         public int write(ByteBuffer source) throws IOException {
             int byteCount = source.remaining();
-            // A large aligned write lets the page cache use huge pages, so a direct buffer passes whole.
-            int maxWriteBytes = source.isDirect() ? byteCount : MAX_HEAP_WRITE_BYTES;
             while (source.hasRemaining()) {
                 if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
                     syncData();
                 }
                 int writtenBytes =
-                        channel.write(source.slice(source.position(), Math.min(source.remaining(), maxWriteBytes)));
+                        channel.write(source.slice(source.position(), Math.min(source.remaining(), MAX_WRITE_BYTES)));
                 source.position(source.position() + writtenBytes);
                 unsyncedBytes += writtenBytes;
             }
