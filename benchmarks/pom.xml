@@ -26,5 +26,12 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
+    <!-- Only the peer benchmark talks to Valkey, so the release does not contain its client. -->
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+      <version>7.5.3</version>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

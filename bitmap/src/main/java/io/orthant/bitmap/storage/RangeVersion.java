@@ -96,6 +96,20 @@ public final class RangeVersion {
         return digest;
     }
 
+    /** Returns the bytes of the containers and edits that reading {@code tag} involves. */
+    public long computeTagBytes(String tag) {
+        TagCursor cursor = new TagCursor(new Scratch());
+        cursor.open(this, TagKey.of(tag));
+        long byteCount = 0;
+        for (long chunk = cursor.loadNextChunk(0);
+                chunk != TagCursor.NO_CHUNK;
+                chunk = cursor.loadNextChunk(chunk + 1)) {
+            byteCount += cursor.getByteCount();
+        }
+        Reference.reachabilityFence(cursor);
+        return byteCount;
+    }
+
     static boolean hasTag(Layer[] layers, TagKey key) {
         for (int index = layers.length - 1; index >= 0; index--) {
             TagState state = layers[index].findState(key);

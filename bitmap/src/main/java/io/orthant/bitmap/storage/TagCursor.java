@@ -269,6 +269,11 @@ public final class TagCursor {
         return containerLayer >= 0 || isReplaced;
     }
 
+    int getByteCount() {
+        return Character.BYTES
+                * ((containerLayer < 0 ? 0 : cursors[containerLayer].length) + Edits.getCount(readEdits()));
+    }
+
     /** Returns the chunk's members as a container, which may be empty. */
     char[] readContainer() {
         if (containerLayer >= 0 && (editLayers | maskingLayers) == 0) {
