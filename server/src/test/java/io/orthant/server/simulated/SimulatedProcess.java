@@ -88,6 +88,7 @@ public final class SimulatedProcess {
             heldEvents.add(event);
             return;
         }
+        simulation.nameThread(machine.getNodeId());
         try {
             event.runTask();
         } catch (RuntimeException | Error e) {

@@ -98,6 +98,13 @@ public final class Simulation {
         }
     }
 
+    /** While tracing, puts the time and the node into the thread's name, which log lines show. */
+    void nameThread(String nodeId) {
+        if (tracer != null) {
+            Thread.currentThread().setName(String.format(Locale.ROOT, "%.6f %s", nanoTime / 1e9, nodeId));
+        }
+    }
+
     /** Schedules a task that belongs to no node. */
     public void schedule(long delayNanos, Runnable task) {
         scheduleAt(nanoTime + delayNanos, null, task);

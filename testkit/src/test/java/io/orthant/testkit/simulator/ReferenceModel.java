@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -22,38 +23,28 @@ final class ReferenceModel {
             reads.remove(this);
         }
 
-        /** Checks up to eight counts that come from one version of each range. */
+        /** Checks counts that come from one version of each range. */
         void checkCounts(List<ModelExpression> expressions, IdInterval interval, long[] counts) {
-            // No count exceeds 255, so the counts add up as the bytes of one long.
-            Set<Long> sums = Set.of(0L);
+            List<List<List<Integer>>> choicesByCell = new ArrayList<>();
             for (int cell = 0; cell < Users.CELL_COUNT; cell++) {
-                Set<Long> extendedSums = new HashSet<>();
                 int mask = Users.getUserMask(cell, interval);
+                Set<List<Integer>> choices = new LinkedHashSet<>();
                 for (CellState state : statesByCell.get(cell)) {
-                    long packed = 0;
+                    List<Integer> cellCounts = new ArrayList<>(expressions.size());
                     for (ModelExpression expression : expressions) {
-                        packed = packed << 8
-                                | Integer.bitCount(
-                                        mask & expression.meaning().selectUsers(Users.getProducer(cell), state));
+                        cellCounts.add(Integer.bitCount(
+                                mask & expression.meaning().selectUsers(Users.getProducer(cell), state)));
                     }
-                    for (long sum : sums) {
-                        extendedSums.add(sum + packed);
-                    }
+                    choices.add(cellCounts);
                 }
-                sums = extendedSums;
+                choicesByCell.add(List.copyOf(choices));
             }
-            if (counts.length != expressions.size()
-                    || Arrays.stream(counts).anyMatch(count -> count >>> 8 != 0)
-                    || !sums.contains(Arrays.stream(counts).reduce(0, (packed, count) -> packed << 8 | count))) {
+            SumSearch search = new SumSearch(choicesByCell, expressions.size());
+            if (counts.length != expressions.size() || !search.canReach(counts)) {
                 throw new Violation(
                         Violation.Check.ANSWER,
                         expressions + " in " + interval + " counted " + Arrays.toString(counts)
-                                + "; possible (one byte each): "
-                                + sums.stream()
-                                        .sorted()
-                                        .limit(16)
-                                        .map(Long::toHexString)
-                                        .toList());
+                                + ", which no choice of " + "cell states gives; " + search.describeBounds());
             }
         }
 
