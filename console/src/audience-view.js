@@ -118,10 +118,14 @@ export class AudienceView {
   #showFailure(expression, error) {
     this.#setCountedExpression(null);
     this.#showCount("–", 0, "");
-    this.#showMessage(describeError(error), findErrorIndex(expression, error), true);
-    for (const panel of [this.#breakdown, this.#overlap]) {
-      panel.showPlaceholder("Appears once the audience has a count.");
-    }
+    // The console offers no such option, so the hint about it is left out.
+    this.#showMessage(
+      describeError(error).replace(/; allow_unknown_tags .*$/, ""),
+      findErrorIndex(expression, error),
+      true,
+    );
+    this.#breakdown.markOutdated();
+    this.#overlap.markOutdated();
     if (!(error instanceof ApiError && ["invalid_expression", "unauthenticated"].includes(error.code ?? ""))) {
       this.#scheduleCount(REFRESH_MILLIS);
     }

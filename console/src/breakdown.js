@@ -43,7 +43,7 @@ export async function loadBreakdown(expression, prefix, selectTag, signal) {
     ];
   });
   const table = createTable("breakdown-table", ["Tag", "", "Users", "Share", "Index"], rows);
-  table.createCaption().append("The mark is the tag's share of all users; the index divides the bar by it.");
+  table.createCaption().append("Index: the share of the audience (bar) divided by the share of all users (mark).");
   return table;
 }
 

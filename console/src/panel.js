@@ -1,4 +1,4 @@
-import { createElement, createPlaceholder, describeError, getElement } from "./dom.js";
+import { createElement, describeError, getElement } from "./dom.js";
 import { LatestTask } from "./latest-task.js";
 
 /** A region that shows the result of the latest request, and is dimmed while that is outdated. */
@@ -27,12 +27,6 @@ export class Panel {
   markOutdated() {
     this.#task.cancel();
     this.#element.ariaBusy = "true";
-  }
-
-  /** @param {string} text */
-  showPlaceholder(text) {
-    this.#task.cancel();
-    this.#show(createPlaceholder(text));
   }
 
   /** @param {Node} content */
