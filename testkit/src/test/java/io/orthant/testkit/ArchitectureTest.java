@@ -1,0 +1,94 @@
+package io.orthant.testkit;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    /** Each package may depend only on later ones. */
+    private static final List<String> LAYERS = List.of(
+            "cli",
+            "benchmarks",
+            "server.node",
+            "server.http",
+            "server.backup",
+            "server.security",
+            "server.ingest",
+            "server.coordinator",
+            "server.placement",
+            "server.replica",
+            "server.wal",
+            "server.transport",
+            "server.codec",
+            "server.runtime",
+            "client",
+            "raft",
+            "bitmap");
+
+    private static final String[] DETERMINISTIC_PACKAGES = toPatterns(
+            List.of("server.coordinator", "server.placement", "server.replica", "server.wal", "raft", "bitmap"));
+
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/simulated/"))
+            .importPackages("io.orthant");
+
+    @Test
+    void dependenciesPointDownTheLayers() {
+        for (int index = 1; index < LAYERS.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(toPatterns(LAYERS.subList(index, index + 1)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(toPatterns(LAYERS.subList(0, index)))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void everyPackageOfTheServerHasALayer() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.orthant.server..")
+                .should()
+                .resideOutsideOfPackages(toPatterns(LAYERS))
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("io.orthant.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void simulatedCodeUsesNoRealClockThreadRandomnessOrIo() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .orShould()
+                .callConstructor(SplittableRandom.class)
+                .orShould()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "java\\.lang\\.Thread|java\\.time\\.(Clock|Instant)|java\\.net\\..*Socket.*|java\\.nio\\.file\\.Files"
+                                + "|java\\.util\\.concurrent\\.(Executors|ForkJoinPool|ThreadLocalRandom)|io\\.netty\\.channel\\..*")
+                .check(CLASSES);
+    }
+
+    private static String[] toPatterns(List<String> packages) {
+        return packages.stream().map(name -> "io.orthant." + name + "..").toArray(String[]::new);
+    }
+}

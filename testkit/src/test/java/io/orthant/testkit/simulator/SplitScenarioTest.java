@@ -1,0 +1,140 @@
+package io.orthant.testkit.simulator;
+
+import static io.orthant.testkit.simulator.Scenario.RIGHT_HALF;
+import static io.orthant.testkit.simulator.Scenario.RIGHT_RANGE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Outcome;
+import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.ReplicaStatus;
+import io.orthant.server.replica.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The defects that other range-partitioned stores had around splits. */
+class SplitScenarioTest {
+    private final Scenario scenario = new Scenario();
+    private final SimulatedNode laggard = scenario.getNode("n3");
+
+    @AfterEach
+    void checkData() {
+        scenario.healAndCheck();
+    }
+
+    @Test
+    void messagesForTheRightHalfDoNotCreateItBeforeTheSplitApplies() {
+        scenario.splitWithoutThirdReplica();
+        scenario.runForMillis(1000);
+        assertThat(scenario.listMessagesTo("n3", RaftFrame.class).stream().flatMap(frame -> frame.envelopes().stream()))
+                .anyMatch(envelope -> envelope.rangeId() == RIGHT_RANGE_ID);
+        assertThat(laggard.findReplica(RIGHT_RANGE_ID)).isNull();
+        scenario.healAndCheck();
+        assertThat(scenario.listMessagesTo("n3", ChunkResponse.class)).isEmpty();
+    }
+
+    @Test
+    void replayingASplitKeepsTheTermOfTheRightHalf() {
+        scenario.split(RIGHT_RANGE_ID);
+        scenario.placeRange(RIGHT_RANGE_ID, List.of("n2", "n1", "n3"));
+        scenario.placeRange(RIGHT_RANGE_ID, List.of("n1", "n2", "n3"));
+        scenario.update(RIGHT_HALF);
+        scenario.runForMillis(100);
+        ReplicaStatus before = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
+        scenario.simulation.getNetwork().isolateNode("n3");
+        laggard.getMachine().cutPower();
+        laggard.start();
+        scenario.runForMillis(3000);
+        ReplicaStatus after = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
+        assertThat(after.term()).isEqualTo(before.term());
+        assertThat(after.appliedIndex()).isEqualTo(before.appliedIndex());
+    }
+
+    @Test
+    void aRightHalfThatWasRemovedBeforeTheSplitAppliesIsDeleted() {
+        scenario.splitWithoutThirdReplica();
+        scenario.move(RIGHT_RANGE_ID, "n3", "n4");
+        scenario.update(RIGHT_HALF);
+        scenario.healAndCheck();
+        scenario.simulation.waitUntil(() -> laggard.findReplica(RIGHT_RANGE_ID) == null, Scenario.TIMEOUT);
+    }
+
+    @Test
+    void aRightHalfThatWasAddedAgainBeforeTheSplitAppliesGetsItsNewReplicaId() {
+        int oldReplicaId = laggard.findReplica(0).attest().replicaId();
+        scenario.splitWithoutThirdReplica();
+        scenario.move(RIGHT_RANGE_ID, "n3", "n4");
+        CompletableFuture<Void> moveBack = scenario.beginMove(RIGHT_RANGE_ID, "n4", "n3");
+        scenario.runForMillis(2000);
+        assertThat(moveBack).isNotDone();
+        scenario.healAndCheck();
+        scenario.simulation.awaitResult(moveBack);
+        scenario.cluster.waitUntilRecovered();
+        assertThat(laggard.findReplica(RIGHT_RANGE_ID).attest().replicaId()).isGreaterThan(oldReplicaId);
+    }
+
+    @Test
+    void aSnapshotThatOverlapsTheUnsplitParentIsRefused() {
+        int replicaId = laggard.findReplica(0).attest().replicaId();
+        scenario.splitWithoutThirdReplica();
+        scenario.move(RIGHT_RANGE_ID, "n2", "n4");
+        SnapshotOffer offer = scenario.listMessagesTo("n4", SnapshotOffer.class).getLast();
+        scenario.replayMessage(
+                scenario.cluster.findLeader(RIGHT_RANGE_ID).getNodeId(),
+                "n3",
+                new SnapshotOffer(replicaId, offer.senderTerm(), offer.image()));
+        assertThat(laggard.findReplica(RIGHT_RANGE_ID)).isNull();
+    }
+
+    @Test
+    void repeatedRightmostSplitsSendNoSnapshotToALaggingFollower() {
+        laggard.getMachine().getDisk().setSyncLatencyNanos(100_000_000);
+        for (long rangeId = 1; rangeId <= 8; rangeId++) {
+            scenario.update(IdInterval.ALL);
+            scenario.split(rangeId);
+        }
+        scenario.healAndCheck();
+        assertThat(laggard.getReplicas()).hasSize(9);
+        assertThat(scenario.listMessagesTo("n3", ChunkResponse.class)).isEmpty();
+    }
+
+    @Test
+    void aCountThatIsOvertakenByASplitCoversBothHalves() {
+        scenario.simulation.getNetwork().setInterceptor((_, _, _) -> 300_000_000);
+        CompletableFuture<Boolean> count =
+                scenario.clients.sendCount(scenario.getEndpoint(), IdInterval.ALL, Scenario.TIMEOUT);
+        scenario.runForMillis(1);
+        scenario.simulation
+                .getNetwork()
+                .setInterceptor((senderNodeId, _, _) -> senderNodeId.equals("n6") ? 300_000_000 : 0);
+        scenario.getNode("n1").findReplica(0).proposeSplit(RIGHT_HALF.firstId(), _ -> {});
+        scenario.runForMillis(100);
+        assertThat(scenario.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNotNull();
+        assertThat(count).isNotDone();
+        assertThat(scenario.simulation.awaitResult(count)).isTrue();
+    }
+
+    @Test
+    void aWriteBehindASplitInTheLogIsRejectedWhenItApplies() {
+        LocalReplica leader = scenario.getNode("n1").findReplica(0);
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "late", IdSet.of(1, RIGHT_HALF.firstId()))
+                .build();
+        List<Outcome> outcomes = new ArrayList<>();
+        leader.proposeSplit(RIGHT_HALF.firstId(), outcomes::add);
+        leader.proposeWrite(
+                new Write(IdInterval.ALL, "late", 1, new Operation.Update(batch.getBytes())),
+                (outcome, _) -> outcomes.add(outcome));
+        scenario.runForMillis(500);
+        assertThat(outcomes).containsExactly(Outcome.DONE, Outcome.WRONG_RANGE);
+    }
+}
