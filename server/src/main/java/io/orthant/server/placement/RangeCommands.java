@@ -37,9 +37,6 @@ final class RangeCommands {
     /** The parts of a first load follow each other within this time. */
     private static final long IMPORT_QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** An announced size counts for this long; by then the data has arrived, or the import has failed. */
-    private static final long PLAN_NANOS = TimeUnit.SECONDS.toNanos(90);
-
     /** A range of up to this size, which tag names alone can reach, moves in a few milliseconds. */
     static final long MAX_EMPTY_BYTES = 4 << 20;
 
@@ -155,7 +152,7 @@ final class RangeCommands {
                 isPrepared = false;
             } else if (range.info.load().storedBytes() <= MAX_EMPTY_BYTES) {
                 range.plannedBytes = grid.getPlannedBytes(route.getInterval());
-                range.plannedUntilNanos = now + PLAN_NANOS;
+                range.announcedAtNanos = now;
                 range.awaitsPlacement = !range.wasPlaced && now - range.pinnedUntilNanos >= 0;
                 isPrepared &= !range.awaitsPlacement && range.assignment == null;
             }

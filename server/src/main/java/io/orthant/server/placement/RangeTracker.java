@@ -37,6 +37,12 @@ final class RangeTracker {
 
     private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** An announced size counts for this long; by then the data has arrived, or the import has failed. */
+    private static final long PLAN_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+    /** The time to fill a range, and for that to fade from its write rate. */
+    private static final long IMPORT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
@@ -197,6 +203,8 @@ final class RangeTracker {
             mobility = Mobility.PINNED;
         }
         RangeLoad load = range.info.load();
+        // The last batch of an import can be small enough to be measured as part of the update stream.
+        boolean isImporting = range.plannedBytes > 0 && now - range.announcedAtNanos < IMPORT_NANOS;
         return new RangeFacts(
                 range.getRangeId(),
                 range.info.descriptor().interval().getToId() == null,
@@ -205,8 +213,8 @@ final class RangeTracker {
                 range.info.inSyncNodeIds(),
                 mobility,
                 load.storedBytes(),
-                now - range.plannedUntilNanos < 0 ? range.plannedBytes : 0,
-                range.isWriteRateMeasured ? load.writtenPairsPerSecond() : 0,
+                now - range.announcedAtNanos < PLAN_NANOS ? range.plannedBytes : 0,
+                range.isWriteRateMeasured && !isImporting ? load.writtenPairsPerSecond() : 0,
                 range.evaluationCores);
     }
 

@@ -26,8 +26,10 @@ final class TrackedRange {
     /** Balancing moves no replica before this time. */
     long pinnedUntilNanos;
 
+    /** The size that an import announced at {@code announcedAtNanos}, or 0. */
     long plannedBytes;
-    long plannedUntilNanos;
+
+    long announcedAtNanos;
 
     /** The range is empty and expects data; its replicas have not been chosen for that yet. */
     boolean awaitsPlacement;
