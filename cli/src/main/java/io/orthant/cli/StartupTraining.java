@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Runs common commands against a stub on loopback, so that {@code bin/orthant} can record their classes in the JVM's
- * ahead-of-time cache. See journal/client.md.
+ * ahead-of-time cache. See journal/command-start-up.md.
  */
 public final class StartupTraining {
     /** Has the fields of every response that the commands below read. */

@@ -58,7 +58,15 @@ public final class ConnectionOptions {
 
     /** Connects, runs one admin operation and disconnects. */
     void runAdminOperation(Consumer<AdminClient> operation) {
-        try (OrthantClient client = connect()) {
+        runAdminOperation(false, operation);
+    }
+
+    /** With {@code isSingleNode}, every attempt goes to the first URL. */
+    void runAdminOperation(boolean isSingleNode, Consumer<AdminClient> operation) {
+        try (OrthantClient client = createBuilder()
+                .urls(isSingleNode ? urls.subList(0, 1) : urls)
+                .discovery(!isSingleNode)
+                .build()) {
             operation.accept(
                     client.getAdmin().withTimeout(Objects.requireNonNullElse(timeout, Duration.ofMinutes(10))));
         }

@@ -24,15 +24,25 @@ public final class RangesCommand implements Callable<Integer> {
             List<RangeInfo> ranges = client.getRanges();
             output.print(
                     new RangesResponse(ranges),
-                    List.of("range_id", "from_id", "to_id", "leader", "replicas", "in_sync_replicas"),
+                    List.of(
+                            "range_id",
+                            "from_id",
+                            "to_id",
+                            "leader",
+                            "replicas",
+                            "in_sync_replicas",
+                            "stored_bytes",
+                            "updates_per_second"),
                     ranges.stream()
-                            .map(range -> List.of(
+                            .map(range -> List.<Object>of(
                                     range.rangeId(),
                                     Long.toString(range.fromId()),
                                     Objects.toString(range.toId(), ""),
                                     Objects.toString(range.leader(), ""),
                                     String.join(" ", range.replicas()),
-                                    String.join(" ", range.inSyncReplicas())))
+                                    String.join(" ", range.inSyncReplicas()),
+                                    range.storedBytes(),
+                                    Math.round(range.updatesPerSecond())))
                             .toList());
         }
         return 0;

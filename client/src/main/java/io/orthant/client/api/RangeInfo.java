@@ -4,11 +4,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A range and its replica group. {@code replicas} are the node IDs of the voters. */
+/** A range and its replica group. {@code replicas} are the node IDs of the voters. The load is the leader's. */
 public record RangeInfo(
         String rangeId,
         long fromId,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long toId,
         List<String> replicas,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String leader,
-        List<String> inSyncReplicas) {}
+        List<String> inSyncReplicas,
+        long storedBytes,
+        double updatesPerSecond,
+        double evaluationCores) {}

@@ -1,0 +1,153 @@
+package io.orthant.testkit.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.client.Producer;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.Update;
+import io.orthant.testkit.cluster.TestCluster;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** The commands that read and write data, through {@code bin/orthant}, on three nodes. */
+class DataCommandsTest {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static TestCluster cluster;
+
+    static Shell shell;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.builder(directory.resolve("cluster")).start();
+        shell = new Shell(directory, Shell.CHECKOUT);
+        shell.setVariable("ORTHANT_URL", cluster.getUrls().getFirst());
+        shell.runOrthant("split", 65_536);
+        cluster.getClient()
+                .update(List.of(
+                        Update.add("q:a", 1, 2, 70_000, Long.MAX_VALUE),
+                        Update.add("q:b", 2, 3),
+                        Update.add("=q()", 2)));
+    }
+
+    @Test
+    void printsQueryResults() throws IOException {
+        assertThat(shell.runOrthant("count", "q:a AND NOT q:b")).isEqualTo("3\n");
+        assertThat(shell.runOrthant(
+                        "count", "q:a OR q:missing", "--from-id", 2, "--to-id", 70_000, "--allow-unknown-tags"))
+                .isEqualTo("1\n");
+        assertThat(shell.runOrthant("counts", "q:a", "q:b", "--format", "json")).isEqualTo("{\"counts\":[4,2]}\n");
+        assertThat(shell.runOrthant("overlap", "q:a", "q:b")).isEqualTo("expression,q:a,q:b\nq:a,4,1\nq:b,1,2\n");
+        assertThat(shell.runOrthant("breakdown", "q:b", "--prefix", "=")).isEqualTo("tag,count\n'=q(),1\n");
+        assertThat(shell.runOrthant("tags", "--prefix", "q:")).isEqualTo("tag,count\nq:a,4\nq:b,2\n");
+        assertThat(shell.runOrthant("users", "q:a", "--limit", 3)).isEqualTo("1\n2\n70000\n");
+        assertThat(shell.runOrthant("ranges")).contains("\n0,0,65536,");
+    }
+
+    @Test
+    void exportsCompleteFilesOnly() throws IOException {
+        Path exports = Files.createDirectory(directory.resolve("exports"));
+        Path file = exports.resolve("a.roaring");
+        assertThat(shell.runOrthant("export", "q:a")).isEqualTo("1\n2\n70000\n" + Long.MAX_VALUE + "\n");
+        shell.runOrthant("export", "q:a", "--format", "roaring64", "--output", file);
+
+        Shell.Result failure = shell.tryOrthant("export", "q:x", "--output", file);
+
+        assertThat(failure.exitCode()).isEqualTo(2);
+        assertThat(failure.errors()).contains("unknown_tag", "q:x").hasLineCount(1);
+        assertThat(exports.toFile().list()).containsExactly("a.roaring");
+        Roaring64NavigableMap exported = new Roaring64NavigableMap();
+        try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+            exported.deserializePortable(input);
+        }
+        assertThat(exported.toArray()).containsExactly(1, 2, 70_000, Long.MAX_VALUE);
+        shell.runOrthant("import", file, "--tag", "copy");
+        assertThat(cluster.getClient().count("copy XOR q:a")).isZero();
+    }
+
+    @Test
+    void importsTextFromFilesAndPipesInTheCLocale() throws IOException {
+        String output = shell.runScript("""
+                printf 'User ID;Tag\\r\\n11;größe\\r\\n' | gzip > rows.csv.gz
+                printf '12;größe\\r\\n' | gzip >> rows.csv.gz
+                "$ORTHANT" import rows.csv.gz >&2
+                seq 100 199 | "$ORTHANT" import - --tag piped >&2
+                "$ORTHANT" import <(seq 150 159 | gzip) --tag piped --replace >&2
+                "$ORTHANT" count 'größe OR piped'
+                """);
+
+        assertThat(output).isEqualTo("12\n");
+    }
+
+    @Test
+    void importsADirectoryOfBitmapsTwice() throws IOException {
+        Path bitmaps = Files.createDirectory(directory.resolve("bitmaps"));
+        for (int index = 1; index <= 40; index++) {
+            try (DataOutputStream output =
+                    new DataOutputStream(Files.newOutputStream(bitmaps.resolve("v1." + index + ".roaring")))) {
+                RoaringBitmap.bitmapOfRange(1_000, 1_000 + 5_000L * index).serialize(output);
+            }
+        }
+
+        for (int round = 0; round < 2; round++) {
+            assertThat(shell.runOrthant("import", bitmaps, "--tag-prefix", "file:"))
+                    .startsWith("Imported 4,100,000 pairs from 40 files");
+        }
+
+        assertThat(cluster.getClient().listTags("file:", null, 100).tags())
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 40)
+                        .mapToObj(index -> new TagCount("file:v1." + index, 5_000L * index))
+                        .toList());
+    }
+
+    @Test
+    void refusesDamagedInputAndChangesNothing() throws IOException {
+        shell.runScript("""
+                printf 'user_id,tag\\n1,bad\\n1.23457E+15,bad\\n' > rounded.csv
+                seq 1000000 | gzip > whole.gz
+                head -c 1000000 whole.gz > truncated.gz
+                """);
+
+        Shell.Result rounded = shell.tryOrthant("import", "rounded.csv");
+        Shell.Result truncated = shell.tryOrthant("import", "truncated.gz", "--tag", "bad");
+        Shell.Result ambiguous = shell.tryOrthant("import", "whole.gz", "truncated.gz", "--tag", "bad", "--replace");
+
+        assertThat(List.of(rounded, truncated, ambiguous))
+                .extracting(Shell.Result::exitCode)
+                .containsOnly(2);
+        assertThat(rounded.errors()).contains("rounded.csv", "line 3", "1.23457E+15");
+        assertThat(truncated.errors()).contains("cannot read truncated.gz");
+        assertThat(ambiguous.errors()).contains("one file per tag");
+        assertThat(cluster.getClient().listTags("bad", null, 10).tags()).isEmpty();
+    }
+
+    @Test
+    void savesDropsAndDeletes() throws IOException {
+        try (Producer producer = cluster.getClient().createProducer()) {
+            LongStream.range(500_000, 700_000).forEach(userId -> producer.add("source", userId));
+        }
+        Files.writeString(directory.resolve("erase.txt"), "500001\r\n\r\n500002\r\n");
+
+        assertThat(shell.runOrthant("save", "my audience", "source")).isEqualTo("200000\n");
+        assertThat(shell.tryOrthant("delete-users", 500_003, "5e5").exitCode()).isEqualTo(2);
+        shell.runOrthant("delete-users", 500_000, "--file", "erase.txt");
+        shell.runOrthant("drop", "source");
+
+        assertThat(cluster.getClient().count("'my audience'")).isEqualTo(199_997);
+        assertThat(cluster.getClient().listTags("source", null, 10).tags()).isEmpty();
+    }
+}
