@@ -42,8 +42,8 @@ public final class KafkaIngest {
     /** A crash replays at most this much, and the ranges ignore the replay. */
     private static final long COMMIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The pairs that wait in all partitions together, at up to about 150 bytes each. */
-    private static final int MAX_BACKLOG_PAIRS = 500_000;
+    /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
+    private static final int MAX_BACKLOG_PAIRS = 160_000;
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 final class PartitionWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionWriter.class);
 
-    /** Reached only when catching up; at about 30 ms per request, one partition then exceeds a million updates/s. */
-    private static final int MAX_REQUEST_PAIRS = 50_000;
+    /** Reached only when catching up; at about 30 ms per request, one partition then exceeds 500,000 updates/s. */
+    private static final int MAX_REQUEST_PAIRS = 20_000;
 
     /** The client has already retried for its whole timeout; this only prevents a spin. */
     private static final long RETRY_PAUSE_MILLIS = 500;

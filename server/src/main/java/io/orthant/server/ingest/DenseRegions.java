@@ -6,9 +6,12 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.placement.ClusterAdmin;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the ID intervals in which batches concentrate their bytes, so that a few distant IDs do not widen them. */
 public final class DenseRegions {
@@ -41,6 +44,15 @@ public final class DenseRegions {
 
     private final Map<Long, Region> buckets = new HashMap<>();
 
+    /** The buckets that placement already knows of; more data there changes no bounds. */
+    private final Set<Long> announcedKeys = new HashSet<>();
+
+    private long unannouncedBytes;
+
+    boolean hasUnannouncedData() {
+        return unannouncedBytes >= MIN_REGION_BYTES;
+    }
+
     public void addBatch(UpdateBatch batch) {
         long key = -1;
         Region bucket = null;
@@ -52,16 +64,24 @@ public final class DenseRegions {
                 long baseId = ids.getBaseId();
                 if (baseId >>> BUCKET_BITS != key) {
                     key = baseId >>> BUCKET_BITS;
-                    bucket = buckets.size() < MAX_BUCKET_COUNT
-                            ? buckets.computeIfAbsent(key, _ -> new Region())
-                            : buckets.get(key);
+                    bucket = findBucket(key);
                 }
                 if (bucket != null) {
                     int byteCount = Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
                     bucket.include(baseId, baseId + (IdSet.CHUNK_SIZE - 1), byteCount);
+                    unannouncedBytes += byteCount;
                 }
             }
         }
+    }
+
+    private @Nullable Region findBucket(long key) {
+        Region bucket = buckets.get(key);
+        if (bucket == null && !announcedKeys.contains(key) && buckets.size() < MAX_BUCKET_COUNT) {
+            bucket = new Region();
+            buckets.put(key, bucket);
+        }
+        return bucket;
     }
 
     /** Lets placement cut and spread the ranges of each region, waits for that, and forgets the batches. */
@@ -71,6 +91,9 @@ public final class DenseRegions {
             if (bucket.byteCount < MIN_BUCKET_BYTES) {
                 continue;
             }
+            if (announcedKeys.size() < MAX_BUCKET_COUNT) {
+                announcedKeys.add(bucket.firstId >>> BUCKET_BITS);
+            }
             if (regions.isEmpty() || bucket.firstId - regions.getLast().lastId > MAX_GAP_IDS) {
                 regions.add(bucket);
             } else {
@@ -78,6 +101,7 @@ public final class DenseRegions {
             }
         }
         buckets.clear();
+        unannouncedBytes = 0;
         for (Region region : regions) {
             if (region.byteCount >= MIN_REGION_BYTES) {
                 admin.prepareImport(new IdInterval(region.firstId, region.lastId), region.byteCount)

@@ -16,7 +16,7 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     /** Measured on the body as sent, so before decompression. */
     static final long VALIDATED_BODY_BYTES = 64 << 20;
 
-    /** After the validated part, batches are announced and released in steps of about one range. */
+    /** After the validated part, data for new intervals is announced in steps of about one range; other data streams. */
     private static final long STEP_BYTES = 32 << 20;
 
     /** Gzip and run containers can expand a thousandfold; 2^32 dense IDs of one tag take half of this. */
@@ -51,7 +51,8 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
             throw createDiskError(e);
         }
         regions.addBatch(batch.updates());
-        if (bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES && spool.getByteCount() >= STEP_BYTES) {
+        if (bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES
+                && (!regions.hasUnannouncedData() || spool.getByteCount() >= STEP_BYTES)) {
             releaseBatches();
         } else if (spool.getByteCount() > MAX_STAGED_BYTES) {
             throw new OrthantException(

@@ -79,6 +79,10 @@ public final class Importer {
                     largeReplaceLock,
                     environment.heapBytes())) {
                 readBody(countedBody, options.format(), tag, replacer);
+                if (countedBody.getByteCount() == 0) {
+                    throw new InvalidImportException(
+                            "the input is empty, as after a failed export; to empty the tag, import only the header user_id");
+                }
                 return replacer.finishReplacement();
             }
         } catch (IOException e) {

@@ -89,6 +89,8 @@ class ImportTest {
         client.importData(ImportFormat.IDS, "parity", true, "99999999\n4\n".getBytes(UTF_8));
         assertThat(client.listUsers("parity", 9, QueryOptions.DEFAULT).userIds())
                 .containsExactly(4, 99_999_999);
+        assertThatThrownBy(() -> client.importData(ImportFormat.IDS, "parity", true, new byte[0]))
+                .hasMessageContaining("the input is empty");
         client.importData(ImportFormat.ROARING32, "parity", true, serializeBitmap(new RoaringBitmap()));
         assertThat(client.count("parity")).isZero();
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -27,6 +28,7 @@ final class KafkaBroker implements AutoCloseable {
     final Admin admin;
 
     private final Path directory;
+    private final AtomicReference<Exception> sendFailure = new AtomicReference<>();
     private final List<Process> processes = new ArrayList<>();
     private final KafkaProducer<byte[], byte[]> producer;
 
@@ -62,7 +64,14 @@ final class KafkaBroker implements AutoCloseable {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         admin = Admin.create(Map.of("bootstrap.servers", address));
         producer = new KafkaProducer<>(
-                Map.of("bootstrap.servers", address, "batch.size", 256 << 10, "linger.ms", 5),
+                // With several requests in flight, a new topic can refuse the first and accept the second.
+                Map.of(
+                        "bootstrap.servers",
+                        address,
+                        "batch.size",
+                        256 << 10,
+                        "max.in.flight.requests.per.connection",
+                        1),
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
     }
@@ -74,7 +83,9 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     void produceValue(String topic, int partition, String value) {
-        producer.send(new ProducerRecord<>(topic, partition, null, value.getBytes(UTF_8)));
+        producer.send(
+                new ProducerRecord<>(topic, partition, null, value.getBytes(UTF_8)),
+                (_, failure) -> sendFailure.compareAndSet(null, failure));
     }
 
     void produceUpdate(String topic, int partition, String op, String tag, long userId) {
@@ -83,6 +94,9 @@ final class KafkaBroker implements AutoCloseable {
 
     void flushRecords() {
         producer.flush();
+        if (sendFailure.get() != null) {
+            throw new AssertionError("a record was not produced", sendFailure.get());
+        }
     }
 
     long sumCommittedOffsets(String groupId) throws InterruptedException, ExecutionException {
