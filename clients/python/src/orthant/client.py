@@ -34,6 +34,10 @@ _EXPORT_WINDOW_PARTS = 4
 # The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
 
+# The process ID, producer ID and next sequence of each producer without a request in flight. All clients share them,
+# because a range remembers a limited number of producers.
+_idle_producers: deque[tuple[int, str, int]] = deque()
+
 
 class Client:
     """A connection to an Orthant cluster. Thread-safe.
@@ -77,7 +81,6 @@ class Client:
         self._dispatcher = Dispatcher(url_list, token, tls, discovery)
         self._timeout = timeout
         self._write_timeout = write_timeout
-        self._idle_producers: deque[tuple[int, str, int]] = deque()
 
     def __enter__(self) -> Client:
         return self
@@ -214,13 +217,13 @@ class Client:
     def apply_updates(self, updates: Iterable[Update]) -> int:
         """Apply up to 1,000,000 pairs in order, in one request. Retries take effect at most once."""
         items = [{"op": item.op, "tag": item.tag, "user_ids": _list_ids(item.user_ids)} for item in updates]
-        producer_id, sequence = self._acquire_producer()
+        producer_id, sequence = _acquire_producer()
         try:
             attempt_timeout = min(self._write_timeout, _UPDATE_ATTEMPT_SECONDS)
             body = _encode_body(attempt_timeout, updates=items, producer_id=producer_id, sequence=sequence)
             return int(self._send(Request(Kind.UPDATE, "/v1/updates", body, self._write_timeout))["update_count"])
         finally:
-            self._idle_producers.append((os.getpid(), producer_id, sequence + 1))
+            _idle_producers.append((os.getpid(), producer_id, sequence + 1))
 
     def import_file(
         self,
@@ -269,16 +272,6 @@ class Client:
         for batch in _split_ids(user_ids):
             self._run_command("/v1/users/delete", user_ids=batch)
 
-    def _acquire_producer(self) -> tuple[str, int]:
-        try:
-            process_id, producer_id, sequence = self._idle_producers.pop()
-            # Forked processes that shared a producer ID would have their updates discarded as duplicates.
-            if process_id == os.getpid():
-                return producer_id, sequence
-        except IndexError:
-            pass
-        return str(uuid.uuid4()), 1
-
     def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
         plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
@@ -311,6 +304,17 @@ class Client:
     def _send(self, request: Request) -> Any:
         with self._dispatcher.send(request) as body:
             return json.load(body)
+
+
+def _acquire_producer() -> tuple[str, int]:
+    try:
+        process_id, producer_id, sequence = _idle_producers.pop()
+        # Forked processes that shared a producer ID would have their updates discarded as duplicates.
+        if process_id == os.getpid():
+            return producer_id, sequence
+    except IndexError:
+        pass
+    return str(uuid.uuid4()), 1
 
 
 def _encode_options(from_id: int, to_id: int | None, allow_unknown_tags: bool) -> dict[str, Any]:

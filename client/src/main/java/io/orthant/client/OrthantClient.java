@@ -45,10 +45,12 @@ public final class OrthantClient implements AutoCloseable {
     /** An update attempt ends after this time, and the next one goes through another node. */
     private static final Duration MAX_UPDATE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Shared, because a range remembers a limited number of producers and a process may create many clients. */
+    private static final ProducerIdPool PRODUCER_IDS = new ProducerIdPool();
+
     private final ClientOptions options;
     private final Dispatcher dispatcher;
     private final ImportSender importer;
-    private final ProducerIdPool producerIds = new ProducerIdPool();
 
     OrthantClient(ClientOptions options) {
         this.options = options;
@@ -198,9 +200,9 @@ public final class OrthantClient implements AutoCloseable {
 
     /** As {@link #update}. Concurrent calls have no defined order. */
     public CompletableFuture<Long> updateAsync(List<Update> updates) {
-        ProducerIdPool.Lease lease = producerIds.acquire();
+        ProducerIdPool.Lease lease = PRODUCER_IDS.acquire();
         return updateAsync(updates, lease.producerId(), lease.sequence())
-                .whenComplete((count, failure) -> producerIds.release(lease))
+                .whenComplete((count, failure) -> PRODUCER_IDS.release(lease))
                 .copy(); // Cancelling the copy does not skip the release.
     }
 
