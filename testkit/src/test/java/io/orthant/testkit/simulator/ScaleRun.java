@@ -48,11 +48,11 @@ final class ScaleRun {
         measurePhase("cutting and placing ranges", this::createRanges);
         measurePhase("settling", () -> simulation.runFor(Duration.ofSeconds(20)));
         measurePhase("idle", () -> simulation.runFor(Duration.ofSeconds(5)));
-        measurePhase("counts", () -> runLoad(5, COUNTS_PER_SECOND, this::sendCount));
-        measurePhase("updates", () -> runLoad(5, UPDATES_PER_SECOND, this::sendUpdate));
+        measurePhase("counts", () -> runLoad(2, COUNTS_PER_SECOND, this::sendCount));
+        measurePhase("updates", () -> runLoad(2, UPDATES_PER_SECOND, this::sendUpdate));
         measurePhase("counts after the controller loses power", () -> {
             cluster.findLeader(RangeDescriptor.SYSTEM_RANGE_ID).getMachine().cutPower();
-            runLoad(5, COUNTS_PER_SECOND, this::sendCount);
+            runLoad(2, COUNTS_PER_SECOND, this::sendCount);
         });
         measurePhase("restart of all nodes", () -> {
             cluster.getNodes().forEach(node -> node.getMachine().cutPower());

@@ -15,6 +15,9 @@ import java.util.random.RandomGenerator;
 final class SeedRun {
     private static final long[] HEAP_BYTES = {64 << 10, 64 << 10, 256 << 10, 16 << 20};
 
+    /** A long latency widens the windows in which elections, splits and reads race. */
+    private static final long[] LATENCY_NANOS = {500_000, 500_000, 5_000_000, 40_000_000};
+
     private final RunStatistics statistics;
     private final SimulatedCluster.Settings settings;
     private final SimulatedCluster cluster;
@@ -34,6 +37,7 @@ final class SeedRun {
                 random.nextInt(4) == 0);
         cluster = new SimulatedCluster(seed, settings);
         simulation = cluster.getSimulation();
+        simulation.getNetwork().setMaxLatencyNanos(LATENCY_NANOS[random.nextInt(LATENCY_NANOS.length)]);
         clients = new CheckedCluster(cluster);
     }
 
@@ -77,27 +81,51 @@ final class SeedRun {
     }
 
     private void injectStateLoss(FaultInjector faults) {
-        StateLossInjector injector = new StateLossInjector(cluster.drawNode(random));
+        SimulatedNode victim = cluster.drawNode(random);
+        StateLossInjector injector = new StateLossInjector(victim);
         Loss loss = Loss.values()[random.nextInt(Loss.values().length)];
-        runForUpTo(2);
-        if (!loss.hasLocalEvidence) {
+        // Lost state does the most harm when its node then forms a majority with one that missed the same writes.
+        SimulatedNode laggard = cluster.drawNode(random);
+        boolean hasLaggard = laggard != victim && random.nextBoolean();
+        if (hasLaggard || !loss.hasLocalEvidence) {
+            runForUpTo(1);
             faults.stop();
             cluster.waitUntilRecovered();
         }
-        tracePhase(loss + " on " + injector.getNode());
+        if (hasLaggard) {
+            simulation.getNetwork().isolateNode(laggard.getNodeId());
+        }
+        runForUpTo(3);
+        tracePhase(loss + " on " + victim + (hasLaggard ? " while " + laggard + " lags" : ""));
         statistics.increment("loss " + loss);
         injector.restartWithLoss(loss, random);
         if (!loss.hasLocalEvidence) {
             cluster.waitUntilNoDefect(
-                    () -> injector.getNode().findCore().getReplicas().isStarted() ? null : "the node does not start",
+                    () -> victim.findCore().getReplicas().isStarted() ? null : "node " + victim + " does not start",
                     Duration.ofSeconds(30));
-            faults.start();
         }
-        runForUpTo(4);
+        if (hasLaggard) {
+            separateNodes(List.of(victim, laggard));
+        }
+        faults.start();
+        runForUpTo(5);
+        simulation.getNetwork().healLinks();
         // Another loss is covered only after this one is repaired.
         faults.stop();
         cluster.waitUntilRecovered();
         faults.start();
+    }
+
+    private void separateNodes(List<SimulatedNode> side) {
+        simulation.getNetwork().healLinks();
+        for (SimulatedNode inside : side) {
+            for (SimulatedNode outside : cluster.getNodes()) {
+                if (!side.contains(outside)) {
+                    simulation.getNetwork().cutLink(inside.getNodeId(), outside.getNodeId());
+                    simulation.getNetwork().cutLink(outside.getNodeId(), inside.getNodeId());
+                }
+            }
+        }
     }
 
     /** Stops random nodes. Every range with a running majority must serve, through any node, and no other may (I7, P4). */
