@@ -86,6 +86,10 @@ final class Follower implements Role {
         if (leaderId == 0 || durableState.term() != node.getTerm()) {
             return;
         }
+        // The leader relies on the end of a recovery to promote this replica, so a crash must not undo it.
+        if (!node.isRecovering() && durableState.recoveredIndex() == HardState.RECOVERING) {
+            return;
+        }
         long matchIndex = Math.min(
                 Math.max(verifiedIndex, node.getCommitIndex()),
                 node.getDurability().getDurableIndex());

@@ -41,7 +41,7 @@ final class Replica implements LocalReplica {
     private final Applier applier;
     private final ReplicaPersistence persistence;
     private final LongAdder evaluationNanos = new LongAdder();
-    /** The nodes of senders that the local configuration does not name yet. */
+    /** Senders that the applied configuration lacks. An uncommitted entry may give their IDs to other nodes. */
     private final Map<Integer, String> senderNodeIds = new HashMap<>();
     /** Entries through this index are a replay, whose digests no other replica is waiting for. */
     private final long openedIndex;
@@ -254,7 +254,7 @@ final class Replica implements LocalReplica {
             sendRemoval(senderNodeId);
             return;
         }
-        if (configuration.findMember(envelope.senderId()) == null) {
+        if (getDescriptor().configuration().findMember(envelope.senderId()) == null) {
             senderNodeIds.put(envelope.senderId(), senderNodeId);
         }
         // Dropping entries is the follower's backpressure: the leader sends them again after its next heartbeat.
@@ -402,7 +402,7 @@ final class Replica implements LocalReplica {
 
     private @Nullable String findNodeId(int replicaId) {
         Member member = raft.getLog().getLatestConfiguration().findMember(replicaId);
-        return member == null ? senderNodeIds.get(replicaId) : member.nodeId();
+        return senderNodeIds.getOrDefault(replicaId, member == null ? null : member.nodeId());
     }
 
     private void sendRaftMessage(int recipientId, RaftMessage message) {
