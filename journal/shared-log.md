@@ -31,3 +31,17 @@ Damage to the very last batch looks like a torn write; the peers' remembered log
 
 The third is used. Until that checkpoint is in the log the parent takes none past the split: otherwise a power loss of all
 nodes at that moment would lose the right half everywhere.
+
+## Zeros ahead of the log
+
+Writes of 9 KB with `fdatasync`, ext4, on a busy 32-core machine; three alternating runs of 3 s, in ms:
+
+| Layout | Mean | p99 |
+|---|---|---|
+| Append | 1.69, 1.14, 1.19 | 9.2, 4.6, 4.7 |
+| 1 MiB of zeros written ahead | 0.85, 0.84, 0.62 | 5.3, 4.5, 3.2 |
+| 4 MiB of zeros written ahead | 0.86, 0.92, 0.70 | 4.9, 4.5, 3.7 |
+
+1 MiB is used, and only after small writes, so that an import does not write every byte twice. Reusing old log files would
+avoid the zeros, but would keep the IDs of deleted users on disk. For the same reason a file is closed after five minutes
+however small it is.

@@ -40,6 +40,7 @@ final class NodeStore implements WriteAheadLog.Owner {
                 image, stored.log().sequence(), environment.loop().getWallClockMillis());
         long maxFileBytes = Math.min(environment.heapBytes() / 8, 64 << 20);
         log = new WriteAheadLog(environment, LogRecords.CODEC, stored.log(), maxFileBytes, this);
+        environment.loop().repeat(WriteAheadLog.MAX_FILE_AGE_NANOS, () -> writeNodeImage(() -> {}));
     }
 
     SegmentFiles getSegmentFiles() {

@@ -37,6 +37,9 @@ public final class DirectoryDisk implements Disk, Closeable {
     /** A large file is flushed in steps, so that its final fsync does not queue ahead of the log's for long. */
     private static final long MAX_UNSYNCED_BYTES = 8L << 20;
 
+    /** An fsync that does not grow the file needs no journal commit and is 1.7x faster (journal/shared-log.md). */
+    private static final int PREALLOCATION_BYTES = 1 << 20;
+
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second opener must not get that far. */
     private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
@@ -95,9 +98,12 @@ public final class DirectoryDisk implements Disk, Closeable {
 
     @Override
     public OutputFile createFile(String name) throws IOException {
-        // Truncating instead would make an existing mapping fault.
-        deleteFile(name);
-        return new SequentialFile(FileChannel.open(resolveName(name), CREATE_NEW, WRITE));
+        return new SequentialFile(name, false);
+    }
+
+    @Override
+    public OutputFile createLogFile(String name) throws IOException {
+        return new SequentialFile(name, true);
     }
 
     @Override
@@ -196,11 +202,17 @@ public final class DirectoryDisk implements Disk, Closeable {
 
     private final class SequentialFile implements OutputFile {
         private final FileChannel channel;
+        private final boolean isPreallocated;
+        private long position;
+        private long allocatedBytes;
         private long unsyncedBytes;
         private boolean isNameSynced;
 
-        SequentialFile(FileChannel channel) {
-            this.channel = channel;
+        SequentialFile(String name, boolean isPreallocated) throws IOException {
+            // Truncating instead would make an existing mapping fault.
+            deleteFile(name);
+            channel = FileChannel.open(resolveName(name), CREATE_NEW, WRITE);
+            this.isPreallocated = isPreallocated;
         }
 
         @Override
@@ -214,6 +226,11 @@ public final class DirectoryDisk implements Disk, Closeable {
                         channel.write(source.slice(source.position(), Math.min(source.remaining(), MAX_WRITE_BYTES)));
                 source.position(source.position() + writtenBytes);
                 unsyncedBytes += writtenBytes;
+            }
+            position += byteCount;
+            // Large writes would pay for the zeros without reusing them.
+            if (isPreallocated && position > allocatedBytes && byteCount < PREALLOCATION_BYTES / 8) {
+                allocatedBytes = position + channel.write(ByteBuffer.allocate(PREALLOCATION_BYTES), position);
             }
             return byteCount;
         }

@@ -20,6 +20,11 @@ public interface Disk {
     /** Creates {@code name}, replacing any file of that name. */
     OutputFile createFile(String name) throws IOException;
 
+    /** Like {@link #createFile}, for many small synced writes. The file may have zeros after the written bytes. */
+    default OutputFile createLogFile(String name) throws IOException {
+        return createFile(name);
+    }
+
     /** Maps a complete file into native memory. The mapping stays valid while reachable, also after a deletion. */
     MemorySegment mapFile(String name) throws IOException;
 

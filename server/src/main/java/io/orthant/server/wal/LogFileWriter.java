@@ -58,7 +58,7 @@ final class LogFileWriter {
                 file.close();
             }
             String name = LogFormat.toFileName(targetFileNumber);
-            file = disk.createFile(name);
+            file = disk.createLogFile(name);
             fileNumber = targetFileNumber;
             identityHash = LogFormat.hashIdentity(disk.getFileIdentity(name));
         }

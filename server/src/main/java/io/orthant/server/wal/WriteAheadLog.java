@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * write or fsync stops the node, because the file's content is unknown afterwards. Only the event loop may call it.
  */
 public final class WriteAheadLog {
+    /** Old entries name users who may have been deleted since, so even a quiet log moves on to new files. */
+    public static final long MAX_FILE_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     /** The user of the log. */
     public interface Owner {
         /** Returns the lowest file number that holds a record which no later record supersedes. */
@@ -35,6 +38,7 @@ public final class WriteAheadLog {
     private List<Runnable> callbacks = new ArrayList<>();
     private long fileNumber;
     private long fileBytes;
+    private long fileStartNanos;
     private long salt;
     private long oldestKeptFile;
     private long durableSequence;
@@ -49,6 +53,7 @@ public final class WriteAheadLog {
         this.maxFileBytes = maxFileBytes;
         writer = new LogFileWriter(environment.disk(), codec);
         fileNumber = content.nextFileNumber();
+        fileStartNanos = environment.loop().getNanoTime();
         durableSequence = content.sequence();
         salt = environment.random().nextLong();
         writtenBytes = environment.metrics().counter("orthant.wal.written.bytes");
@@ -111,7 +116,9 @@ public final class WriteAheadLog {
         writtenBytes.increment(byteCount);
         durableSequence++;
         fileBytes += byteCount;
-        if (fileBytes >= maxFileBytes) {
+        long nowNanos = environment.loop().getNanoTime();
+        if (fileBytes >= maxFileBytes || nowNanos - fileStartNanos > MAX_FILE_AGE_NANOS) {
+            fileStartNanos = nowNanos;
             fileNumber++;
             fileBytes = 0;
             salt = environment.random().nextLong();
