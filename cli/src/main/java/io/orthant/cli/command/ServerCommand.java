@@ -1,11 +1,13 @@
 package io.orthant.cli.command;
 
+import io.orthant.server.http.HttpOptions;
 import io.orthant.server.node.Node;
 import io.orthant.server.node.NodeOptions;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.security.SecurityOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -71,6 +73,12 @@ public final class ServerCommand implements Callable<Integer> {
     private boolean allowsInsecure;
 
     @Option(
+            names = "--slow-query-threshold",
+            paramLabel = "DURATION",
+            description = "Log requests that take this long. Default: 1s.")
+    private Duration slowQueryThreshold = HttpOptions.DEFAULT_SLOW_QUERY_THRESHOLD;
+
+    @Option(
             names = "--backup-dir",
             paramLabel = "DIR",
             description = "The directory that holds backups. Default: backups are off.")
@@ -103,6 +111,7 @@ public final class ServerCommand implements Callable<Integer> {
                 seedAddresses,
                 zone,
                 new SecurityOptions(securityDirectory, allowsInsecure),
+                slowQueryThreshold,
                 backupDirectory,
                 acceptsDataLoss,
                 rangeBytes,

@@ -12,8 +12,4 @@ import java.time.Duration;
 public record HttpOptions(InetSocketAddress bindAddress, Path auditLogPath, Duration slowQueryThreshold) {
     /** The latency that no interactive count should ever reach. */
     public static final Duration DEFAULT_SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);
-
-    public HttpOptions(InetSocketAddress bindAddress, Path auditLogPath) {
-        this(bindAddress, auditLogPath, DEFAULT_SLOW_QUERY_THRESHOLD);
-    }
 }

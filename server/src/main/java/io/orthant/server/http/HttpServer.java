@@ -40,6 +40,7 @@ import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.security.TokenRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,10 +87,20 @@ public final class HttpServer implements AutoCloseable {
                 .description("Memory that requests in progress hold")
                 .baseUnit("bytes")
                 .register(metrics);
+        Instant certificateExpiry = security.getCertificateExpiry();
+        if (certificateExpiry != null) {
+            Gauge.builder("orthant.certificate.expiry", certificateExpiry::getEpochSecond)
+                    .description("The Unix time at which this node's certificate expires")
+                    .baseUnit("seconds")
+                    .register(metrics);
+        }
+        AccessControl accessControl = new AccessControl(tokens, security.isEnabled(), options.bindAddress());
+        AuditLog auditLog = new AuditLog(options.auditLogPath());
+        Thread.ofPlatform().name("http-warm-up").daemon().start(() -> HttpWarmUp.sendRequests(accessControl, auditLog));
         Dispatcher dispatcher = new Dispatcher(
                 listEndpoints(services, tokens, metrics),
-                new AccessControl(tokens, security.isEnabled(), options.bindAddress()),
-                new RequestRecorder(new AuditLog(options.auditLogPath()), metrics, options.slowQueryThreshold()),
+                accessControl,
+                new RequestRecorder(auditLog, metrics, options.slowQueryThreshold()),
                 budget,
                 task -> environment.workers().execute(Workers.Priority.WRITE, task));
         return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
@@ -167,7 +178,7 @@ public final class HttpServer implements AutoCloseable {
             }
             channel.pipeline().addLast(trafficMeter);
             if (tls != null) {
-                channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                channel.pipeline().addLast(new TlsRequiredHandler(tls));
             }
             HttpDecoderConfig limits = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_HEADER_BYTES)

@@ -160,7 +160,10 @@ public final class Node implements AutoCloseable {
                     () -> workers.execute(Priority.BACKGROUND, () -> releaseDeletedFiles(disk)));
         });
         addResource(HttpServer.start(
-                new HttpOptions(addresses.httpBind(), options.dataDirectory().resolve("audit.log")),
+                new HttpOptions(
+                        addresses.httpBind(),
+                        options.dataDirectory().resolve("audit.log"),
+                        options.slowQueryThreshold()),
                 environment,
                 metrics,
                 security,

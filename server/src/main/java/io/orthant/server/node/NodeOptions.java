@@ -2,6 +2,7 @@ package io.orthant.server.node;
 
 import io.orthant.server.security.SecurityOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public record NodeOptions(
         List<String> seedAddresses,
         String zone,
         SecurityOptions security,
+        Duration slowQueryThreshold,
         @Nullable Path backupDirectory,
         boolean acceptsDataLoss,
         long rangeBytes,

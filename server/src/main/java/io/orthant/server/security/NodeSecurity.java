@@ -5,14 +5,20 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** A node's credentials. TLS and authentication are on or off together, so that a token never travels in plain text. */
 public final class NodeSecurity {
-    private record Credentials(SslContext http, SslContext nodeServer, SslContext nodeClient, String adminTokenHash) {}
+    private record Credentials(
+            SslContext http, SslContext nodeServer, SslContext nodeClient, Instant expiry, String adminTokenHash) {}
 
     private static final String NODE_PROTOCOL = "TLSv1.3";
 
@@ -50,7 +56,20 @@ public final class NodeSecurity {
                         .endpointIdentificationAlgorithm(null)
                         .protocols(NODE_PROTOCOL)
                         .build(),
+                readExpiry(certificate),
                 Files.readString(hashFile).strip());
+    }
+
+    private static Instant readExpiry(File file) throws IOException {
+        try (InputStream input = Files.newInputStream(file.toPath())) {
+            X509Certificate certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+            certificate.checkValidity();
+            return certificate.getNotAfter().toInstant();
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException(
+                    file + " is not valid now (" + e.getMessage() + "); renew it with `orthant certificates`", e);
+        }
     }
 
     private static File requireFile(Path directory, String name) {
@@ -72,6 +91,10 @@ public final class NodeSecurity {
 
     public boolean isEnabled() {
         return credentials != null;
+    }
+
+    public @Nullable Instant getCertificateExpiry() {
+        return credentials == null ? null : credentials.expiry();
     }
 
     public String getHttpScheme() {

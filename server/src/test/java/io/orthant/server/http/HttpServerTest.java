@@ -59,6 +59,7 @@ class HttpServerTest {
     private final CompletableFuture<Object> pendingResult = new CompletableFuture<>();
     private final CompletableFuture<InputStream> uploadBody = new CompletableFuture<>();
     private final FakeStream stream = new FakeStream();
+    private AccessControl accessControl;
     private HttpServer server;
 
     @TempDir
@@ -87,10 +88,10 @@ class HttpServerTest {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         MeterRegistry metrics = new SimpleMeterRegistry();
         TokenRegistry tokens = new TokenRegistry(NodeSecurity.load(SecurityOptions.LOOPBACK_ONLY), null, null);
+        accessControl = new AccessControl(tokens, false, address);
         RequestRecorder recorder =
                 new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));
-        Dispatcher dispatcher =
-                new Dispatcher(endpoints, new AccessControl(tokens, false, address), recorder, budget, Runnable::run);
+        Dispatcher dispatcher = new Dispatcher(endpoints, accessControl, recorder, budget, Runnable::run);
         server = HttpServer.listen(address, null, dispatcher, metrics);
     }
 
@@ -236,6 +237,12 @@ class HttpServerTest {
         Files.createDirectory(directory.resolve("audit.log"));
         assertThat(exchange(formatPost("/download", CLOSE, ""))).contains("HTTP/1.1 500", "audit log");
         assertThat(stream.readBlockCount).hasValue(0);
+    }
+
+    @Test
+    void warmUpRunsWholeRequests() {
+        assertThat(HttpWarmUp.sendRequests(accessControl, null))
+                .containsSubsequence("{\"count\":3}", "{\"update_count\":2}");
     }
 
     private static Endpoint createEndpoint(String path, Input input, Endpoint.Handler handler) {

@@ -1,14 +1,18 @@
 package io.orthant.testkit.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orthant.bitmap.ids.PortableRoaring;
 import io.orthant.testkit.cluster.TestCluster;
+import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,7 +28,11 @@ class ApiContractTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        cluster = TestCluster.builder(directory).nodeCount(3).start();
+        cluster = TestCluster.builder(directory)
+                .nodeCount(3)
+                .withOptions(options -> options.withServerArguments(
+                        index -> index == 0 ? List.of("--slow-query-threshold", "1ms") : List.of()))
+                .start();
         writer = new ApiClient(HTTP, cluster.getUrl("n2"), null);
         api = new ApiClient(HTTP, cluster.getUrl("n3"), null);
         api.post("/v1/admin/split", "{'at_id': 65536}").expectJson("{}");
@@ -183,6 +191,16 @@ class ApiContractTest {
                 .expectProblem(409, "conflict", "authentication");
         api.post("/v1/admin/backup", "{'name': 'first'}").expectSuccess();
         api.post("/v1/admin/backup/verify", "{'name': 'first'}").expectSuccess();
+    }
+
+    @Test
+    void logsSlowQueries() {
+        ApiClient logged = new ApiClient(HTTP, cluster.getUrl("n1"), null);
+        Path logFile = cluster.getLauncher().getLogFile("n1");
+        Waits.waitUntil("the query is in the log", Duration.ofSeconds(60), () -> {
+            logged.post("/v1/breakdown", "{'expression': 'a\\nOR a'}").expectSuccess();
+            return contentOf(logFile.toFile()).matches("(?s).*SlowQuery - POST /v1/breakdown took .*a\\\\nOR a.*");
+        });
     }
 
     @Test

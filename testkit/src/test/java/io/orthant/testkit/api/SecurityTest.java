@@ -100,6 +100,14 @@ class SecurityTest {
     }
 
     @Test
+    void refusesPlainHttpAndReportsCertificateExpiry() {
+        new ApiClient(http, admin.url().replace("https:", "http:"), null)
+                .get("/healthz")
+                .expectProblem(400, "invalid_request", "https://");
+        assertThat(admin.get("/metrics").getText()).contains("orthant_certificate_expiry_seconds ");
+    }
+
+    @Test
     void countRoleCannotSingleOutUsers() {
         String query = "{'expression': 'a', 'from_id': 1, 'to_id': 2}";
         ApiClient analyst = createClient("analyst", "count");
