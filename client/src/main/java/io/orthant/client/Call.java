@@ -27,6 +27,10 @@ final class Call {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The answer of a node that is starting or cut off. */
+    private static final List<FailedRange> REJECTED_EVERYWHERE =
+            List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED));
+
     private record Attempt(Endpoint endpoint, long sentNanos) {}
 
     private final Dispatcher dispatcher;
@@ -150,7 +154,9 @@ final class Call {
         if (code == ErrorCode.TRANSPORT) {
             attempt.endpoint.suspect();
         }
-        boolean isNotApplied = code == ErrorCode.OVERLOADED || HttpTransport.isConnectFailure(failure);
+        boolean isNotApplied = code == ErrorCode.OVERLOADED
+                || HttpTransport.isConnectFailure(failure)
+                || failure.getFailedRanges().equals(REJECTED_EVERYWHERE);
         OrthantException finalFailure = null;
         synchronized (this) {
             if (isFinished) {

@@ -108,7 +108,8 @@ final class Dispatcher implements AutoCloseable {
             return future.get();
         } catch (ExecutionException e) {
             OrthantException failure = OrthantException.from(e);
-            throw new OrthantException(failure.getCode(), failure.getDetail(), failure.getFailedRanges(), failure);
+            throw new OrthantException(
+                    failure.getCode(), failure.getDetail(), failure.getFailedRanges(), failure.getCause());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new OrthantException(ErrorCode.INTERNAL, "interrupted while waiting for a response", e);

@@ -65,10 +65,10 @@ final class HttpTransport implements AutoCloseable {
                 Request.BINARY);
         HttpUtil.setTransferEncodingChunked(request, true);
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
         Connection connection = Dispatcher.await(pool.acquire(url));
         Channel channel = connection.getChannel();
         try {
+            byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
             connection.start(new Connection.Exchange(request, null, null, result));
             // A node can answer with an error before it has read everything; the connection is then closed.
             while (chunk.length > 0 && !result.isDone()) {

@@ -4,6 +4,7 @@ import io.orthant.client.api.ImportFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,20 +36,31 @@ final class ImportSender {
 
     long importStream(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) throws IOException {
         dispatcher.refreshMembers();
+        List<Endpoint> unreachable = new ArrayList<>();
         Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
-        try {
-            return Bodies.parseUpdateCount(dispatcher
-                    .getTransport()
-                    .upload(
-                            endpoint.url,
-                            createTarget(format, tag, replace),
-                            body,
-                            timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
-        } catch (OrthantException e) {
-            if (e.getCode() == ErrorCode.TRANSPORT) {
-                endpoint.suspect();
+        while (true) {
+            try {
+                return Bodies.parseUpdateCount(dispatcher
+                        .getTransport()
+                        .upload(
+                                endpoint.url,
+                                createTarget(format, tag, replace),
+                                body,
+                                timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
+            } catch (OrthantException e) {
+                if (e.getCode() == ErrorCode.TRANSPORT) {
+                    endpoint.suspect();
+                }
+                unreachable.add(endpoint);
+                // The body is still unread only if the connection could not be opened.
+                Endpoint next = HttpTransport.isConnectFailure(e) && dispatcher.isRetrying()
+                        ? dispatcher.getEndpoints().choose(unreachable)
+                        : null;
+                if (next == null) {
+                    throw e;
+                }
+                endpoint = next;
             }
-            throw e;
         }
     }
 

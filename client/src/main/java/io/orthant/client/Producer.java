@@ -110,9 +110,7 @@ public final class Producer implements AutoCloseable {
 
         void append(Update.Op op, String tag, long userId) {
             synchronized (this) {
-                while (filling.pairCount >= maxBatchPairs && failure == null) {
-                    awaitSpace();
-                }
+                awaitSpace();
                 OrthantException earlier = failure;
                 if (earlier != null) {
                     throw new OrthantException(
@@ -136,7 +134,9 @@ public final class Producer implements AutoCloseable {
 
         private void awaitSpace() {
             try {
-                wait();
+                while (filling.pairCount >= maxBatchPairs && failure == null) {
+                    wait();
+                }
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new OrthantException(ErrorCode.INTERNAL, "interrupted while waiting for buffer space", e);

@@ -13,6 +13,7 @@ import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -271,6 +272,20 @@ class OrthantClientTest {
         assertThatThrownBy(() -> connect(node).importData(ImportFormat.IDS, "a", false, source))
                 .hasMessage("bad sector");
         assertThat(node.bodies).isEmpty();
+    }
+
+    @Test
+    void streamsAnImportThroughAnotherNodeIfOneIsDown() throws IOException {
+        StubNode down = startNode(UPDATED);
+        StubNode node = startNode(UPDATED);
+        OrthantClient client = connect(down, node);
+        down.close();
+
+        for (int index = 0; index < 4; index++) {
+            client.importData(ImportFormat.IDS, "a", false, new ByteArrayInputStream(new byte[] {'7'}));
+        }
+
+        assertThat(node.bodies).containsExactly("7", "7", "7", "7");
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,10 +17,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,23 +29,20 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
 
-    /** Covers many JVMs that start at once on two cores, and the replay of their logs. */
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-
     private static final Duration REMOVAL_TIMEOUT = Duration.ofMinutes(10);
-    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final int SEED_COUNT = 3;
-    private static final int REPORTED_LOG_LINES = 15;
 
     private final Path directory;
     private final LocalClusterOptions options;
-    private final Map<String, Process> children = new ConcurrentHashMap<>();
+    private final ChildProcesses children;
     private volatile ClusterFile file;
 
     private LocalCluster(Path directory, LocalClusterOptions options, ClusterFile file) {
         this.directory = directory;
         this.options = options;
         this.file = file;
+        children = new ChildProcesses(directory.resolve("logs"));
     }
 
     /** Starts the nodes that are not running, founds the cluster if it is new, and returns when it serves. */
@@ -66,9 +58,7 @@ public final class LocalCluster implements AutoCloseable {
                 cluster.initialize();
                 cluster.awaitServing();
             } catch (IOException | RuntimeException e) {
-                NodeProcesses.stop(cluster.children.values().stream()
-                        .map(Process::toHandle)
-                        .toList());
+                NodeProcesses.stop(cluster.children.getRunning().values());
                 throw e;
             }
             return cluster;
@@ -111,7 +101,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path getLogFile(String nodeId) {
-        return directory.resolve("logs").resolve(nodeId + ".log");
+        return children.getLogFile(nodeId);
     }
 
     /** Returns the directory with {@code ca.pem} and {@code admin-token}, or null if the cluster is not secure. */
@@ -123,11 +113,7 @@ public final class LocalCluster implements AutoCloseable {
     public Map<String, ProcessHandle> findProcesses() {
         Map<String, ProcessHandle> processes = NodeProcesses.find(getNodes());
         // A child may not have executed its JVM yet.
-        children.forEach((nodeId, child) -> {
-            if (child.isAlive()) {
-                processes.put(nodeId, child.toHandle());
-            }
-        });
+        processes.putAll(children.getRunning());
         return processes;
     }
 
@@ -184,7 +170,7 @@ public final class LocalCluster implements AutoCloseable {
     public void restartNode(String nodeId) throws IOException {
         if (getNodes().size() >= 3 && findProcesses().containsKey(nodeId)) {
             try (OrthantClient client = createClientBuilder().build()) {
-                waitUntil("it is safe to stop " + nodeId, () -> {
+                children.waitUntil("it is safe to stop " + nodeId, () -> {
                     StopSafety safety = client.getAdmin().checkSafeToStop(nodeId);
                     return safety.safe() ? null : String.join("; ", safety.reasons());
                 });
@@ -198,7 +184,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Waits until a count through the node succeeds. */
     public void awaitReady(String nodeId) throws IOException {
         try (OrthantClient client = connectDirectly(getNode(nodeId))) {
-            waitUntil(nodeId + " serves", () -> {
+            children.waitUntil(nodeId + " serves", () -> {
                 client.count("ALL");
                 return null;
             });
@@ -211,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
             for (LocalNode node : getNodes()) {
                 awaitReady(node.nodeId());
             }
-            waitUntil(
+            children.waitUntil(
                     "every range has a leader",
                     () -> client.getRanges().stream()
                             .filter(range -> range.leader() == null)
@@ -224,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Stops all nodes, and returns how many were running. */
     public int stop() {
         Collection<ProcessHandle> processes = findProcesses().values();
-        children.clear();
+        getNodes().forEach(node -> children.release(node.nodeId()));
         NodeProcesses.stop(processes);
         return processes.size();
     }
@@ -312,7 +298,7 @@ public final class LocalCluster implements AutoCloseable {
                 requireFreePorts(node);
             }
         }
-        Files.createDirectories(directory.resolve("logs"));
+
         List<LocalNode> nodes = new ArrayList<>();
         for (LocalNode node : getNodes()) {
             ProcessHandle process = running.get(node.nodeId());
@@ -326,9 +312,7 @@ public final class LocalCluster implements AutoCloseable {
                         getNodes().size(),
                         options.jvmOptions(),
                         NodeProcesses.getServerArguments(node.command()));
-                Process child = NodeProcesses.start(command, getLogFile(node.nodeId()), options);
-                children.put(node.nodeId(), child);
-                nodes.add(node.withProcess(child.pid(), command));
+                nodes.add(node.withProcess(children.start(node.nodeId(), command, options), command));
             } else {
                 nodes.add(node);
             }
@@ -351,7 +335,7 @@ public final class LocalCluster implements AutoCloseable {
             return;
         }
         try (OrthantClient client = connectDirectly(getNodes().getFirst())) {
-            waitUntil("the cluster is founded", () -> {
+            children.waitUntil("the cluster is founded", () -> {
                 try {
                     // A short timeout lets the launcher notice a node that has exited.
                     client.getAdmin()
@@ -379,48 +363,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<ProcessHandle> releaseProcess(String nodeId) {
         ProcessHandle process = findProcesses().get(getNode(nodeId).nodeId());
-        children.remove(nodeId);
-        return Stream.ofNullable(process).toList();
-    }
-
-    /** Repeats {@code check} until it returns null instead of the reason why {@code condition} does not hold. */
-    private void waitUntil(String condition, Supplier<@Nullable String> check) throws IOException {
-        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-        while (true) {
-            String reason;
-            try {
-                reason = check.get();
-            } catch (OrthantException e) {
-                if (!e.getCode().isRetryable()) {
-                    throw e;
-                }
-                reason = e.getMessage();
-            }
-            if (reason == null) {
-                return;
-            }
-            requireLiveChildren();
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("timed out after " + START_TIMEOUT.toSeconds() + " s waiting until " + condition
-                        + ": " + reason + "; see " + directory.resolve("logs"));
-            }
-            LockSupport.parkNanos(POLL_NANOS);
-        }
-    }
-
-    private void requireLiveChildren() throws IOException {
-        for (Map.Entry<String, Process> child : children.entrySet()) {
-            if (!child.getValue().isAlive()) {
-                Path logFile = getLogFile(child.getKey());
-                List<String> lines = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8)
-                        .lines()
-                        .toList();
-                throw new IOException("node " + child.getKey() + " exited with status "
-                        + child.getValue().exitValue()
-                        + ". The end of " + logFile + ":\n"
-                        + String.join(
-                                "\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size())));
-            }
-        }
+        children.release(nodeId);
+        return process == null ? List.of() : List.of(process);
     }
 }

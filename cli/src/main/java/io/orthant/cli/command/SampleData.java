@@ -24,7 +24,7 @@ final class SampleData {
         SplittableRandom random = new SplittableRandom(1);
         List<String> ageTags = AGES.stream().map(age -> "age:" + age).toList();
         List<String> countryTags =
-                COUNTRIES.stream().map(country -> "country:" + country).toList();
+                COUNTRIES.stream().map(code -> "country:" + code).toList();
         List<String> visitTags = IntStream.rangeClosed(1, VISIT_DAYS)
                 .mapToObj(day -> "visited:2027-03-0" + day)
                 .toList();
@@ -32,11 +32,11 @@ final class SampleData {
             int age = random.nextInt(AGES.size());
             boolean likesSports = random.nextDouble() < 0.5 - 0.08 * age;
             boolean hasChurned = random.nextDouble() < 0.12;
+            // The smaller of two draws makes the first countries the largest.
+            int country = random.nextInt(COUNTRIES.size());
+            country = Math.min(country, random.nextInt(COUNTRIES.size()));
             addIf(true, ageTags.get(age), userId);
-            addIf(
-                    true,
-                    countryTags.get(Math.min(random.nextInt(COUNTRIES.size()), random.nextInt(COUNTRIES.size()))),
-                    userId);
+            addIf(true, countryTags.get(country), userId);
             addIf(likesSports, "sports", userId);
             addIf(hasChurned, "churned", userId);
             addIf(random.nextDouble() < 0.15 + 0.07 * age, "travel", userId);

@@ -15,6 +15,7 @@ import java.util.Locale;
 final class Terminal {
     private Terminal() {}
 
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again if a stream is redirected.
     static boolean isInteractive() {
         Console console = System.console();
         return console != null && console.isTerminal();
