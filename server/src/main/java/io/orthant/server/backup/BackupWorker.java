@@ -113,7 +113,7 @@ final class BackupWorker {
             execution = startExecution(nodeId, request);
         }
         execution.requestedNanos = environment.loop().getNanoTime();
-        transport.send(nodeId, Transport.Lane.BULK, execution.status);
+        transport.send(nodeId, Transport.Lane.INTERACTIVE, execution.status);
     }
 
     private Execution startExecution(String nodeId, TaskRequest request) {
@@ -126,7 +126,7 @@ final class BackupWorker {
             TaskStatus status = runTask(request, version, execution);
             environment.loop().execute(() -> {
                 execution.status = status;
-                transport.send(nodeId, Transport.Lane.BULK, status);
+                transport.send(nodeId, Transport.Lane.INTERACTIVE, status);
             });
         });
         return execution;

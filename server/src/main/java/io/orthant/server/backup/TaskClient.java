@@ -19,10 +19,12 @@ final class TaskClient {
     private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final class Call {
+        private final String nodeId;
         private final CompletableFuture<TaskStatus> result;
         private int unansweredPollCount;
 
-        Call(CompletableFuture<TaskStatus> result) {
+        Call(String nodeId, CompletableFuture<TaskStatus> result) {
+            this.nodeId = nodeId;
             this.result = result;
         }
     }
@@ -37,6 +39,11 @@ final class TaskClient {
     }
 
     void start() {
+        transport.addDisconnectListener(nodeId -> calls.forEach((taskId, call) -> {
+            if (call.nodeId.equals(nodeId)) {
+                call.result.complete(new TaskStatus(taskId, State.INTERRUPTED, null, "the connection broke"));
+            }
+        }));
         transport.register(TaskStatus.class, (_, status) -> {
             Call call = calls.get(status.taskId());
             if (call != null) {
@@ -53,14 +60,14 @@ final class TaskClient {
         CompletableFuture<TaskStatus> result = new CompletableFuture<>();
         environment.loop().execute(() -> {
             TaskRequest request = new TaskRequest(environment.random().nextLong(), backupName, task);
-            Call call = new Call(result);
+            Call call = new Call(nodeId, result);
             calls.put(request.taskId(), call);
-            pollTask(nodeId, request, call);
+            pollTask(request, call);
         });
         return result;
     }
 
-    private void pollTask(String nodeId, TaskRequest request, Call call) {
+    private void pollTask(TaskRequest request, Call call) {
         if (call.unansweredPollCount++ * POLL_PERIOD_NANOS >= SILENCE_NANOS) {
             call.result.complete(new TaskStatus(request.taskId(), State.INTERRUPTED, null, "it does not respond"));
         }
@@ -68,7 +75,9 @@ final class TaskClient {
             calls.remove(request.taskId());
             return;
         }
-        transport.send(nodeId, Transport.Lane.BULK, request);
-        environment.loop().schedule(POLL_PERIOD_NANOS, () -> pollTask(nodeId, request, call));
+        if (!transport.send(call.nodeId, Transport.Lane.INTERACTIVE, request)) {
+            call.result.complete(new TaskStatus(request.taskId(), State.INTERRUPTED, null, "it is unreachable"));
+        }
+        environment.loop().schedule(POLL_PERIOD_NANOS, () -> pollTask(request, call));
     }
 }

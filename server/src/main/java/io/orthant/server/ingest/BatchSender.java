@@ -2,6 +2,7 @@ package io.orthant.server.ingest;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
@@ -9,6 +10,7 @@ import io.orthant.server.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +32,8 @@ final class BatchSender {
     private final EventLoop loop;
     private final WriteOptions options;
     private final Deque<Pending> pendingBatches = new ArrayDeque<>();
-    private boolean hasSent;
+    private long sentCount;
+    private boolean isWholeInOneBatch;
     private long durableCount;
     private @Nullable String durablePosition;
 
@@ -46,7 +49,7 @@ final class BatchSender {
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
         }
-        hasSent = true;
+        sentCount++;
         pendingBatches.add(new Pending(
                 batch,
                 submitBatch(
@@ -61,9 +64,17 @@ final class BatchSender {
         return durableCount;
     }
 
-    /** Returns whether any batch may have been applied. */
-    boolean hasSent() {
-        return hasSent;
+    /** Like {@link #awaitBatches()}, once the last batch of the input is sent. */
+    long finishImport() {
+        isWholeInOneBatch = sentCount == 1;
+        return awaitBatches();
+    }
+
+    /** Returns the intervals of the import outside which it is durable, given those of the batch that failed. */
+    List<FailedRange> getFailedRanges(List<FailedRange> batchFailures) {
+        return isWholeInOneBatch && !batchFailures.isEmpty()
+                ? batchFailures
+                : List.of(new FailedRange(0, null, FailedRange.Outcome.UNKNOWN));
     }
 
     /** Lets the batches in flight end, so that none is still being retried when the client repeats the import. */
@@ -73,7 +84,7 @@ final class BatchSender {
         } catch (OrthantException e) {
             // The caller reports the first failure, and the progress ends before it.
         }
-        if (!hasSent) {
+        if (sentCount == 0) {
             return "nothing was imported";
         }
         return (durablePosition == null

@@ -69,7 +69,7 @@ public final class Importer {
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
                 readBody(countedBody, options.format(), tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
-                return sender.awaitBatches();
+                return sender.finishImport();
             }
             try (TagReplacer replacer = new TagReplacer(
                     Objects.requireNonNull(tag),
@@ -89,10 +89,9 @@ public final class Importer {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST, describeInputError(e) + "; " + sender.describeProgress(), e);
         } catch (OrthantException e) {
-            // The code overloaded promises that nothing was applied, which holds only for the batch that got it.
-            ErrorCode code = e.getCode() == ErrorCode.OVERLOADED && sender.hasSent() ? ErrorCode.TIMEOUT : e.getCode();
-            String cause = code.isRetryable() ? describeWriteError(e) : e.getDetail();
-            throw new OrthantException(code, cause + "; " + sender.describeProgress(), e.getFailedRanges(), e);
+            throw e.getCode().isRetryable()
+                    ? translateWriteError(e, sender)
+                    : new OrthantException(e.getCode(), e.getDetail() + "; " + sender.describeProgress(), e);
         } finally {
             permits.release();
         }
@@ -162,10 +161,18 @@ public final class Importer {
         };
     }
 
-    /** The coordinator's own detail speaks of one batch as if it were the whole request. */
-    private static String describeWriteError(OrthantException error) {
-        return error.getCode() == ErrorCode.RANGE_UNAVAILABLE
-                ? "the ranges in failed_ranges have no leader with a majority"
-                : "the cluster did not acknowledge a batch within timeout_ms";
+    /** The coordinator's error speaks of one batch: "nothing was applied" or "the rest is durable" may not hold for all. */
+    private static OrthantException translateWriteError(OrthantException error, BatchSender sender) {
+        boolean isUnavailable = error.getCode() == ErrorCode.RANGE_UNAVAILABLE;
+        String location = error.getFailedRanges().stream()
+                .findFirst()
+                .map(range -> " for IDs " + IdInterval.ofHalfOpen(range.fromId(), range.toId()))
+                .orElse("");
+        return new OrthantException(
+                isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT,
+                (isUnavailable ? "no leader with a majority" : "no acknowledgement within timeout_ms") + location + "; "
+                        + sender.describeProgress(),
+                sender.getFailedRanges(error.getFailedRanges()),
+                error);
     }
 }

@@ -33,7 +33,7 @@ record TableLayout(
     /** No field that matters comes close, and an unclosed quote must not buffer the whole input. */
     private static final int MAX_FIELD_CHARS = 1 << 20;
 
-    private static final String SEPARATORS = ",;\t|";
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
     private static final Pattern STARTS_WITH_NUMBER = Pattern.compile("^[\\h\"]*\\d+[\\h\"]*([,;\t|]|$)");
     private static final Pattern GROUPED_DIGITS = Pattern.compile("[0-9]{1,3}(,[0-9]{3}){1,6}\\s*");
@@ -57,7 +57,7 @@ record TableLayout(
             if (STARTS_WITH_NUMBER.matcher(line).find()) {
                 break;
             }
-            for (char separator : SEPARATORS.toCharArray()) {
+            for (char separator : SEPARATORS) {
                 TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter);
                 if (layout != null) {
                     return layout;

@@ -75,7 +75,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     /** Replaces the tag in all remaining ranges, and returns the number of pairs in the input. */
     long finishReplacement() {
         sendGroup(Long.MAX_VALUE);
-        sender.awaitBatches();
+        sender.finishImport();
         return submittedCount;
     }
 

@@ -42,8 +42,17 @@ class ImportReadersTest {
                 "user_id,tag\n1,\"café, bar\"\n70000,b\n9223372036854775807,\"café, bar\"",
                 "\uFEFFuser_id;tag\r\n1;café, bar\r\n70000;b\r\n9223372036854775807;cafe\u0301, bar\r\n",
                 "Tag\tUser ID\rcafé, bar\t1\rb\t70000\rcafé, bar\t9223372036854775807\r",
-                "Audience \"Q1\n\n,Notes,\"USER-ID\",tag,,\n0,\"x\ny\",1,\"café, bar\",,\n,,,\n\n1,,70000.0,b\n"
-                        + "2,,9223372036854775807,\"café, bar\"\n",
+                """
+                Audience "Q1
+
+                ,Notes,"USER-ID",tag,,
+                0,"x
+                y",1,"café, bar",,
+                ,,,
+
+                1,,70000.0,b
+                2,,9223372036854775807,"café, bar"
+                """,
                 "user_id , tag\n 1 , \"café, bar\" \n\u00A070000 , b \n9223372036854775807, \"café, bar\"\n",
                 "op|user_id|tag\nadd|1|café, bar\nadd|5|b\nADD|70000|b\nRemove|5|b\nadd|9223372036854775807|café, bar"
             })

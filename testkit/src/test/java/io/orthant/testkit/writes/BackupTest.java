@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,8 +34,7 @@ class BackupTest {
     void restoresIntoAClusterOfAnotherSize() throws IOException {
         List<Long> expectedCounts;
         List<TagCount> expectedTags;
-        long acknowledgedBefore;
-        long sentAfter;
+        long liveCount = 0;
         try (LocalCluster source = startCluster("source", 3);
                 OrthantClient client = source.createClientBuilder().build()) {
             loadData(client);
@@ -44,15 +42,12 @@ class BackupTest {
             expectedTags = client.listTags("tag-", null, 10_000).tags();
             // The backup must not depend on this node, nor on a pause in the writes.
             source.killNode("n3");
-            AtomicLong sentCount = new AtomicLong();
-            client.update(List.of(Update.add("live", sentCount.getAndIncrement())));
-            acknowledgedBefore = sentCount.get();
+            client.update(List.of(Update.add("live", liveCount++)));
             CompletableFuture<BackupSummary> backup = client.postAsync(
                     "/v1/admin/backup", Map.of("name", "first"), BackupSummary.class, Duration.ofMinutes(1));
             while (!backup.isDone()) {
-                client.update(List.of(Update.add("live", sentCount.getAndIncrement())));
+                client.update(List.of(Update.add("live", liveCount++)));
             }
-            sentAfter = sentCount.get();
 
             assertThat(backup.join().userCount()).isEqualTo(expectedCounts.getFirst());
             assertThat(backup.join().fileCount()).isGreaterThanOrEqualTo(3);
@@ -61,17 +56,19 @@ class BackupTest {
             assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("needs an empty cluster");
         }
 
-        try (LocalCluster target = startCluster("target", 2);
+        try (LocalCluster target = startCluster("target", 4);
                 OrthantClient client = target.createClientBuilder().build()) {
             assertThatThrownBy(() -> post(client, "restore", "absent")).hasMessageContaining("does not exist");
             checkDamageIsRefused(client);
             assertThat(client.count("ALL")).isZero();
 
+            // The members list still shows this node as running, so it is given a file.
+            target.killNode("n2");
             post(client, "restore", "first");
 
             assertThat(countAll(client)).isEqualTo(expectedCounts);
             assertThat(client.listTags("tag-", null, 10_000).tags()).isEqualTo(expectedTags);
-            assertThat(client.count("live")).isBetween(acknowledgedBefore, sentAfter);
+            assertThat(client.count("live")).isBetween(1L, liveCount);
             assertThatThrownBy(() -> client.count("dropped")).hasMessageContaining("unknown_tag");
             assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("needs an empty cluster");
         }

@@ -1,8 +1,10 @@
 package io.orthant.server.coordinator.write;
 
+import io.orthant.server.replica.Write;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Producer IDs for requests that bring none. Each has one request in flight, so a range never takes a reordered request
@@ -15,6 +17,9 @@ import java.util.Deque;
 final class ProducerPool {
     /** A control character, which {@link WriteOptions} refuses in a client's producer ID. */
     private static final char NAMESPACE = '\u0001';
+
+    /** A hundredth of what a range remembers, so that a burst cannot lock new producers out for a day. */
+    private static final int MAX_PRODUCER_COUNT = Write.MAX_PRODUCER_COUNT / 100;
 
     /** A producer ID with the sequence of its current request. */
     record Producer(String id, long sequence) {}
@@ -31,9 +36,14 @@ final class ProducerPool {
                 + '-';
     }
 
+    /** Returns null if all producers have a request in flight. */
+    @Nullable
     Producer acquireProducer() {
         Producer idle = idleProducers.pollFirst();
-        return idle == null ? new Producer(prefix + createdCount++, 1) : new Producer(idle.id(), idle.sequence() + 1);
+        if (idle != null) {
+            return new Producer(idle.id(), idle.sequence() + 1);
+        }
+        return createdCount < MAX_PRODUCER_COUNT ? new Producer(prefix + createdCount++, 1) : null;
     }
 
     void releaseProducer(Producer producer) {

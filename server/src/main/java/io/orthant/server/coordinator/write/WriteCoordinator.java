@@ -112,10 +112,7 @@ public final class WriteCoordinator {
 
     private CompletableFuture<Long> submit(Operation operation, IdInterval interval, WriteOptions options) {
         if (!budget.tryReserve(operation)) {
-            return CompletableFuture.failedFuture(new OrthantException(
-                    ErrorCode.OVERLOADED,
-                    "node " + environment.nodeId() + " has " + budget.getReservedBytes()
-                            + " bytes of writes in flight; nothing was applied"));
+            return CompletableFuture.failedFuture(createOverloadError(budget.getReservedBytes() + " bytes of writes"));
         }
         CompletableFuture<Long> future = new CompletableFuture<>();
         long deadlineNanos =
@@ -124,6 +121,11 @@ public final class WriteCoordinator {
             ProducerPool.Producer producer = options.producerId() == null
                     ? producers.acquireProducer()
                     : new ProducerPool.Producer(options.producerId(), options.sequence());
+            if (producer == null) {
+                budget.release(operation);
+                future.completeExceptionally(createOverloadError("too many writes without a producer_id"));
+                return;
+            }
             Write write = new Write(interval, producer.id(), producer.sequence(), operation);
             dispatcher.submitWrite(write, 0, deadlineNanos, result -> {
                 budget.release(operation);
@@ -138,5 +140,11 @@ public final class WriteCoordinator {
             });
         });
         return future;
+    }
+
+    private OrthantException createOverloadError(String load) {
+        return new OrthantException(
+                ErrorCode.OVERLOADED,
+                "node " + environment.nodeId() + " has " + load + " in flight; nothing was applied");
     }
 }

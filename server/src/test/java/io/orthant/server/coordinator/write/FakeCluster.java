@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -218,7 +219,7 @@ final class FakeCluster {
                                 }));
     }
 
-    private static void learnRoute(TreeMap<Long, Route> routes, RangeDescriptor descriptor, String leaderNodeId) {
+    private static void learnRoute(NavigableMap<Long, Route> routes, RangeDescriptor descriptor, String leaderNodeId) {
         IdInterval interval = descriptor.interval();
         Route known = routes.floorEntry(interval.firstId()).getValue();
         if (known.descriptor().getGeneration() > descriptor.getGeneration()

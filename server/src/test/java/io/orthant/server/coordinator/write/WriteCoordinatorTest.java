@@ -151,17 +151,22 @@ class WriteCoordinatorTest {
         assertThat(getElapsedMillis() - firstMillis).isLessThan(10);
     }
 
-    @Test
-    void refusesRequestsBeyondItsMemoryBudgetAndRecovers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesRequestsBeyondItsLimitsAndRecovers(boolean hasProducerIds) {
         startCluster(1, false);
         List<CompletableFuture<Void>> futures = new ArrayList<>();
-        do {
-            futures.add(addUsers(DEFAULT, futures.size()));
-        } while (!futures.getLast().isCompletedExceptionally());
+        for (int index = 0; index < 10_000; index++) {
+            futures.add(
+                    addUsers(hasProducerIds ? new WriteOptions("p" + index, 1, DEFAULT.timeout()) : DEFAULT, index));
+        }
+        simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(awaitFailure(futures.removeLast()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
-        futures.forEach(simulation::awaitResult);
-        assertThat(cluster.addCounts).hasSize(futures.size());
+        assertThat(awaitFailure(futures.getLast()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(cluster.addCounts).hasSizeBetween(1000, hasProducerIds ? 9000 : 1000);
+        for (int index = 0; index < futures.size(); index++) {
+            checkOutcome(IdSet.of(index), futures.get(index));
+        }
         simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
     }
 
@@ -181,7 +186,7 @@ class WriteCoordinatorTest {
             startCluster(seed, usesRelays);
             simulation.getNetwork().setFaults(new SimulatedNetwork.Faults(0.03, 0.2, 0.2, 400_000_000));
             SplittableRandom random = simulation.getRandom();
-            Map<long[], CompletableFuture<Void>> requests = new LinkedHashMap<>();
+            Map<IdSet, CompletableFuture<Void>> requests = new LinkedHashMap<>();
             for (int index = 0; index < 100; index++) {
                 long offset = index;
                 long[] userIds = random.longs(3, 0, 8 * 16)
@@ -190,7 +195,7 @@ class WriteCoordinatorTest {
                         .toArray();
                 entry = cluster.coordinators.get("n" + random.nextInt(NODE_COUNT));
                 requests.put(
-                        userIds,
+                        IdSet.of(userIds),
                         addUsers(WriteOptions.withTimeout(Duration.ofMillis(random.nextInt(20, 2000))), userIds));
                 FakeRange range = cluster.getRange(random.nextLong(8 * RANGE_SIZE));
                 range.electLeader(random.nextInt(6) == 0 ? null : range.getMemberNodeId(random.nextInt(3)));
@@ -205,10 +210,10 @@ class WriteCoordinatorTest {
         }
     }
 
-    private void checkOutcome(long[] userIds, CompletableFuture<Void> future) {
+    private void checkOutcome(IdSet userIds, CompletableFuture<Void> future) {
         OrthantException failure = future.isCompletedExceptionally() ? awaitFailure(future) : null;
         assertThat(future).isDone();
-        for (long userId : userIds) {
+        for (long userId : userIds.toArray()) {
             Set<Integer> expected =
                     failure != null && failure.getCode() == ErrorCode.OVERLOADED ? Set.of(0) : Set.of(1);
             for (FailedRange range : failure == null ? List.<FailedRange>of() : failure.getFailedRanges()) {
