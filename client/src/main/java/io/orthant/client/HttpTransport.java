@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one request to one node, with Netty, which takes a fraction of the CPU time of the JDK's HTTP client (see
- * journal/client.md). Every failure of the node or the network is an {@link OrthantException}.
+ * journal/client-transport.md). Every failure of the node or the network is an {@link OrthantException}.
  */
 final class HttpTransport implements AutoCloseable {
     /** Large enough that a hand-off to the event loop is cheap per byte. */
