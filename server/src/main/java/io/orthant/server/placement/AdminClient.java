@@ -145,10 +145,15 @@ final class AdminClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount) {
+        long startNanos = environment.loop().getNanoTime();
         return runAsMember(() -> byteCount >= ImportGrid.MIN_IMPORT_BYTES && sync.isControllerReachable()
                         ? sendCommand(new AdminCommand.PrepareImport(interval, byteCount), PREPARE_IMPORT_TIMEOUT)
                         : CompletableFuture.<Void>completedFuture(null))
-                .exceptionally(failure -> null);
+                .exceptionally(failure -> null)
+                .thenRun(() -> environment
+                        .metrics()
+                        .timer("orthant.placement.import.preparation")
+                        .record(Duration.ofNanos(environment.loop().getNanoTime() - startNanos)));
     }
 
     private static boolean dependsOnNode(RangeInfo range, String nodeId) {

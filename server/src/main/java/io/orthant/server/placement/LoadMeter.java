@@ -7,27 +7,42 @@ import java.util.List;
 
 /** Turns one replica's counters into smoothed rates. */
 final class LoadMeter {
-    /** Short, so that a hot range splits within seconds. */
-    private static final double WRITE_WINDOW_SECONDS = 3;
+    /** Long enough to average out a stall and the burst after it, which would otherwise move replicas. */
+    private static final double WRITE_WINDOW_SECONDS = 8;
+
+    /** Short, so that the halves of a hot range can split again within seconds. */
+    private static final double MIN_WRITE_SECONDS = 1.5;
 
     /** Long, because evaluation time also varies with the queries and with the node's other work. */
     private static final double EVALUATION_WINDOW_SECONDS = 15;
 
-    /** A rate counts as measured after this fraction of its window. */
-    private static final double MIN_WINDOW_FRACTION = 0.5;
+    private static final double MIN_EVALUATION_SECONDS = 7.5;
+
+    /** Below these rates a range is idle, and load that starts is measured from its start. */
+    private static final double IDLE_WRITE_RATE = 50;
+
+    static final double IDLE_EVALUATION_CORES = 0.0005;
+
+    /** A sample of this many times the idle rate ends an idle period. */
+    private static final double LOAD_START_FACTOR = 10;
 
     /** An exponentially weighted rate that is unbiased from its first sample on. */
     private static final class Rate {
         private final double windowSeconds;
+        private final double idleRate;
         private double amount;
         private double weightedSeconds;
         private double totalSeconds;
 
-        Rate(double windowSeconds) {
+        Rate(double windowSeconds, double idleRate) {
+            this.idleRate = idleRate;
             this.windowSeconds = windowSeconds;
         }
 
         void addSample(double sampleAmount, double seconds) {
+            if (getPerSecond() < idleRate && sampleAmount > LOAD_START_FACTOR * idleRate * seconds) {
+                clear();
+            }
             double decay = StrictMath.exp(-seconds / windowSeconds);
             amount = amount * decay + Math.max(0, sampleAmount);
             weightedSeconds = weightedSeconds * decay + seconds;
@@ -38,13 +53,15 @@ final class LoadMeter {
             return weightedSeconds == 0 ? 0 : amount / weightedSeconds;
         }
 
-        boolean isMeasured() {
-            return totalSeconds >= windowSeconds * MIN_WINDOW_FRACTION;
+        void clear() {
+            amount = 0;
+            weightedSeconds = 0;
+            totalSeconds = 0;
         }
     }
 
-    private final Rate writeRate = new Rate(WRITE_WINDOW_SECONDS);
-    private Rate evaluationRate = new Rate(EVALUATION_WINDOW_SECONDS);
+    private final Rate writeRate = new Rate(WRITE_WINDOW_SECONDS, IDLE_WRITE_RATE);
+    private final Rate evaluationRate = new Rate(EVALUATION_WINDOW_SECONDS, IDLE_EVALUATION_CORES);
     private ReplicaStatus lastStatus;
     private long lastSampleNanos;
 
@@ -64,7 +81,7 @@ final class LoadMeter {
         if (isLeader && status.term() == lastStatus.term()) {
             evaluationRate.addSample((status.evaluationNanos() - lastStatus.evaluationNanos()) / 1e9, seconds);
         } else {
-            evaluationRate = new Rate(EVALUATION_WINDOW_SECONDS);
+            evaluationRate.clear();
         }
         lastStatus = status;
         lastSampleNanos = nowNanos;
@@ -77,6 +94,9 @@ final class LoadMeter {
                 .toList();
         RangeLoad load = new RangeLoad(status.storedBytes(), writeRate.getPerSecond(), evaluationRate.getPerSecond());
         RangeInfo range = new RangeInfo(status.descriptor(), status.leaderNodeId(), status.term(), inSyncVoters, load);
-        return new RangeReport(range, writeRate.isMeasured(), evaluationRate.isMeasured());
+        return new RangeReport(
+                range,
+                writeRate.totalSeconds >= MIN_WRITE_SECONDS,
+                evaluationRate.totalSeconds >= MIN_EVALUATION_SECONDS);
     }
 }

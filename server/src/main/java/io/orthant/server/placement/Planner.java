@@ -29,6 +29,12 @@ final class Planner {
     /** Balancing needs nearly the whole picture, but must not stop for a few ranges that have lost their majority. */
     private static final double MIN_REPORTED_FRACTION = 0.9;
 
+    /** New ranges have no measured load yet and may split again, so balancing waits this many rounds after a split. */
+    private static final int QUIET_ROUNDS_AFTER_SPLIT = 8;
+
+    /** Splits that never end delay balancing by no more than this many rounds at a time. */
+    private static final int MAX_ROUNDS_WITHOUT_BALANCING = 40;
+
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
@@ -37,6 +43,9 @@ final class Planner {
     private final SplitPolicy splitPolicy;
     private final Deque<Long> recentTotalBytes = new ArrayDeque<>();
     private long roundCount;
+    private long lastSplitRound;
+    private long lastBalancingRound;
+    private int lastRangeCount;
 
     /** The ID of the last range when a split of it was requested; its successor is placed while it is empty. */
     private long splittingTailRangeId = Long.MAX_VALUE;
@@ -64,18 +73,20 @@ final class Planner {
         FirstPlacementPolicy.planPlacements(model);
         if (optimizes) {
             List<RangeInfo> reported = ranges.listRanges();
-            boolean isIncomplete = commands.isFirstLoadActive()
-                    || reported.size()
-                            < MIN_REPORTED_FRACTION
-                                    * directory
-                                            .getRoutes()
-                                            .getRoutesWithSystem()
-                                            .size();
+            int rangeCount = directory.getRoutes().getRoutesWithSystem().size();
+            if (rangeCount != lastRangeCount) {
+                lastRangeCount = rangeCount;
+                lastSplitRound = roundCount;
+            }
+            boolean isIncomplete = commands.isFirstLoadActive() || reported.size() < MIN_REPORTED_FRACTION * rangeCount;
+            boolean isSplitting = roundCount - lastSplitRound < QUIET_ROUNDS_AFTER_SPLIT
+                    && roundCount - lastBalancingRound < MAX_ROUNDS_WITHOUT_BALANCING;
             if (roundCount++ % ROUNDS_PER_SPLIT_ROUND == 0) {
                 splitPolicy
                         .planSplits(model, sampleGrowth(reported) || isIncomplete)
                         .forEach(this::requestSplit);
-            } else if (!isIncomplete) {
+            } else if (!isIncomplete && !isSplitting) {
+                lastBalancingRound = roundCount;
                 LeaderBalancer.planTransfers(model);
                 if (!commands.isOperatorActive()) {
                     ReplicaBalancer.planMoves(model);

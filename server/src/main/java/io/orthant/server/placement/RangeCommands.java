@@ -79,8 +79,8 @@ final class RangeCommands {
     Set<Long> finishRound() {
         boundsByRangeId.forEach((rangeId, bounds) -> {
             TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(rangeId));
-            // A range with a learner stays unreserved, so that repair can end an interrupted move.
-            if (range != null && range.assignment == null && !range.hasLearners()) {
+            // A range in an interrupted move cannot split, and stays unreserved so that repair can end the move.
+            if (range != null && range.assignment == null && !range.hasExtraMembers()) {
                 reservedRangeIds.add(rangeId);
                 long atId = List.copyOf(bounds).get(bounds.size() / 2);
                 transport.send(

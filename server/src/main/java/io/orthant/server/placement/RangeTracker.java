@@ -195,7 +195,7 @@ final class RangeTracker {
         Mobility mobility = Mobility.FREE;
         if (isBusy || assignment != null) {
             mobility = Mobility.BUSY;
-        } else if (range.hasLearners()) {
+        } else if (range.hasExtraMembers()) {
             mobility = Mobility.INTERRUPTED;
         } else if (range.awaitsPlacement) {
             mobility = Mobility.UNPLACED;

@@ -3,6 +3,7 @@ package io.orthant.server.placement;
 import io.orthant.raft.Configuration;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.policy.Assignment;
+import io.orthant.server.placement.policy.ClusterModel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +58,10 @@ final class TrackedRange {
         return Objects.requireNonNull(info.leaderNodeId());
     }
 
-    boolean hasLearners() {
-        return getConfiguration().getVoterCount() < getConfiguration().members().size();
+    /** Returns whether the range has a learner or a fourth voter. */
+    boolean hasExtraMembers() {
+        return getConfiguration().members().size()
+                > Math.min(getConfiguration().getVoterCount(), ClusterModel.MAX_REPLICAS);
     }
 
     void recordReport(RangeReport report, long nowNanos) {
@@ -73,6 +76,8 @@ final class TrackedRange {
         isWriteRateMeasured = report.isWriteRateMeasured();
         if (report.isEvaluationMeasured()) {
             evaluationCores = info.load().evaluationCores();
+        } else if (evaluationCores < LoadMeter.IDLE_EVALUATION_CORES) {
+            evaluationCores = Double.NaN;
         }
     }
 }

@@ -49,7 +49,7 @@ class ControllerTest {
         assertThat(countLeaders(ranges).values()).hasSize(6).containsOnly(4L);
         assertThat(countByNode(ranges.stream().flatMap(range -> range.getVoterNodeIds().stream()))
                         .values())
-                .allSatisfy(count -> assertThat(count).isBetween(11L, 13L));
+                .allSatisfy(count -> assertThat(count).isBetween(10L, 15L));
         assertThat(ranges)
                 .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
                         .doesNotHaveDuplicates());

@@ -20,23 +20,8 @@ public final class ClusterModel {
     private static final int MAX_SLOTS_PER_MOVE = 8;
     private static final long BYTES_PER_SLOT = 4 << 20;
 
-    /**
-     * A range's size predicts its evaluation cost and does not fluctuate, so it stands for the cost unless the measured
-     * cost differs by more than this factor. Balancing on measurements alone would follow their noise.
-     */
-    private static final double MEASUREMENT_TOLERANCE = 1.15;
-
-    /** Below this many cores per node, measured evaluation is too little to matter and too noisy to use. */
-    private static final double MIN_EVALUATION_CORES = 0.02;
-
     /** Applying this many pairs per second takes a few percent of a core; below it, write load hardly matters. */
-    static final double SIGNIFICANT_WRITE_RATE = 30_000;
-
-    /** Followers apply writes too, so only the proposal and its sending add to a leader's cost. */
-    private static final double LEADER_WRITE_WEIGHT = 0.1;
-
-    /** With this many nodes, the controller's work is estimated to equal a node's mean leader cost. */
-    private static final double CONTROLLER_SATURATION_NODES = 2500;
+    static final double SIGNIFICANT_WRITE_RATE = 50_000;
 
     final List<NodeModel> nodes = new ArrayList<>();
     final List<NodeModel> activeNodes = new ArrayList<>();
@@ -44,10 +29,6 @@ public final class ClusterModel {
     double totalBytes;
     double totalWriteRate;
 
-    /** The measured evaluation load, and the size of the ranges for which it has been measured. */
-    private double measuredCores;
-
-    private double measuredBytes;
     private final List<Assignment> assignments = new ArrayList<>();
 
     /** Every node that a range names must be in {@code nodeFacts}. */
@@ -69,15 +50,9 @@ public final class ClusterModel {
             ranges.add(range);
             totalBytes += range.bytes;
             totalWriteRate += facts.writtenPairsPerSecond();
-            if (!Double.isNaN(facts.evaluationCores())) {
-                measuredCores += facts.evaluationCores();
-                measuredBytes += range.bytes;
-            }
         }
-        for (RangeModel range : ranges) {
-            range.leaderCost = estimateLeaderCost(range);
-            addLoad(range, 1);
-        }
+        LeaderCosts.assignCosts(ranges, getActiveNodeCount());
+        ranges.forEach(range -> addLoad(range, 1));
     }
 
     public static int getMoveSlots(long storedBytes) {
@@ -105,28 +80,13 @@ public final class ClusterModel {
         return Math.max(SIGNIFICANT_WRITE_RATE, totalWriteRate * MAX_REPLICAS / getActiveNodeCount());
     }
 
-    /** Returns the range's share of the cluster's evaluation load; its share of the bytes if that is not measured. */
-    double getMeasuredShare(RangeModel range) {
-        double cores = range.facts.evaluationCores();
-        if (Double.isNaN(cores) || measuredCores < MIN_EVALUATION_CORES * getActiveNodeCount()) {
-            return range.bytes / totalBytes;
-        }
-        return cores / measuredCores * measuredBytes / totalBytes;
-    }
-
-    private double estimateLeaderCost(RangeModel range) {
-        if (range.isSystem()) {
-            return getMeanLeaderCost() * nodes.size() / CONTROLLER_SATURATION_NODES;
-        }
-        double measuredShare = getMeasuredShare(range);
-        double evaluationShare = Math.clamp(
-                range.bytes / totalBytes, measuredShare / MEASUREMENT_TOLERANCE, measuredShare * MEASUREMENT_TOLERANCE);
-        double nodeWriteShare = range.facts.writtenPairsPerSecond() * MAX_REPLICAS / getReferenceWriteRate();
-        return evaluationShare + LEADER_WRITE_WEIGHT * nodeWriteShare * getMeanLeaderCost();
-    }
-
     boolean hasMoveSlots(NodeModel node, RangeModel range) {
         return node.usedMoveSlots + getMoveSlots(range.facts.storedBytes()) <= MOVE_SLOTS_PER_NODE;
+    }
+
+    /** Balancing is never urgent, so it takes half of the slots, and leaves the others to repair. */
+    boolean hasBalancingSlots(NodeModel node, RangeModel range) {
+        return node.usedMoveSlots + getMoveSlots(range.facts.storedBytes()) <= MOVE_SLOTS_PER_NODE / 2;
     }
 
     /** Gives {@code range} new voters, of which {@code leader} is one. The range is busy for the rest of the round. */

@@ -26,6 +26,11 @@ public final class LeaderBalancer {
     /** The least gain that justifies a transfer, as a fraction of the mean cost; larger than the measurement noise. */
     private static final double MIN_GAIN = 0.05;
 
+    /** Nothing is transferred while all nodes lie between these multiples of the mean cost. */
+    private static final double OVERLOAD_FACTOR = 1.08;
+
+    private static final double UNDERLOAD_FACTOR = 0.85;
+
     /** A node gains this fraction of the mean cost per round, or one range, so that a restarted one warms up. */
     private static final double MAX_GAINED_COST = 0.1;
 
@@ -58,7 +63,9 @@ public final class LeaderBalancer {
         for (NodeModel source : sources) {
             boolean hasImproved = true;
             while (hasImproved && source.leaderCost > meanCost) {
-                hasImproved = balancer.relieveNode(source, source.leaderCost - MIN_GAIN * meanCost);
+                double maxReceiverCost =
+                        source.leaderCost > OVERLOAD_FACTOR * meanCost ? Double.MAX_VALUE : UNDERLOAD_FACTOR * meanCost;
+                hasImproved = balancer.relieveNode(source, source.leaderCost - MIN_GAIN * meanCost, maxReceiverCost);
             }
         }
     }
@@ -74,8 +81,11 @@ public final class LeaderBalancer {
         }
     }
 
-    /** Assigns the shortest chain that leaves {@code source} and every other node in it below {@code costLimit}. */
-    private boolean relieveNode(NodeModel source, double costLimit) {
+    /**
+     * Assigns the shortest chain that leaves {@code source} and every other node in it below {@code costLimit}, and
+     * that ends at a node whose cost is now below {@code maxReceiverCost}.
+     */
+    private boolean relieveNode(NodeModel source, double costLimit, double maxReceiverCost) {
         Map<NodeModel, Double> cheapestArrivals = new HashMap<>();
         Deque<Step> queue = new ArrayDeque<>(List.of(new Step(source, null, null, 0)));
         while (!queue.isEmpty()) {
@@ -94,7 +104,7 @@ public final class LeaderBalancer {
                     Step next = new Step(follower, range, step, step.length + 1);
                     double endCost =
                             follower.leaderCost + range.leaderCost - (follower == source ? getFirstCost(next) : 0);
-                    if (endCost < lowestEndCost) {
+                    if (endCost < lowestEndCost && follower.leaderCost < maxReceiverCost) {
                         end = next;
                         lowestEndCost = endCost;
                     } else if (follower != source

@@ -25,7 +25,7 @@ public record RangeFacts(
         PINNED,
         /** Empty and about to be filled, so that all its replicas can move at no cost. */
         UNPLACED,
-        /** Has a learner that no known move accounts for. */
+        /** Has a learner or a fourth voter that no known move accounts for. */
         INTERRUPTED,
         /** Moving, splitting or without a leader. */
         BUSY

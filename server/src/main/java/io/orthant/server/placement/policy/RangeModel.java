@@ -6,7 +6,7 @@ import java.util.List;
 
 /** A range with the voters that it has once all assignments so far are carried out. */
 final class RangeModel {
-    /** Added to each range's size: the fixed cost of a range, which also makes empty ranges spread by their number. */
+    /** Added to each range's size, so that empty ranges spread by their number. */
     private static final long OVERHEAD_BYTES = 1 << 19;
 
     final RangeFacts facts;

@@ -19,6 +19,15 @@ public final class ReplicaBalancer {
     /** After a move, the target must still hold this much less than the source did, in multiples of the mean. */
     private static final double MIN_GAP = 0.1;
 
+    /**
+     * A move copies a range and makes its nodes compact, so it needs a source above one of these multiples of the mean,
+     * or a target below the last.
+     */
+    private static final double BYTE_OVERLOAD_FACTOR = 1.25;
+
+    private static final double WRITE_OVERLOAD_FACTOR = 1.35;
+    private static final double BYTE_UNDERLOAD_FACTOR = 0.8;
+
     /** Bounds the work of a round on the controller's event loop. */
     private static final int MAX_SOURCES = 48;
 
@@ -71,10 +80,12 @@ public final class ReplicaBalancer {
 
     private static @Nullable Move findBestMove(ClusterModel model, NodeModel source, Set<NodeModel> candidates) {
         Move best = null;
+        boolean isOverloaded = source.bytes > BYTE_OVERLOAD_FACTOR * model.getMeanBytes()
+                || source.writeRate > WRITE_OVERLOAD_FACTOR * model.getReferenceWriteRate();
         for (RangeModel range : source.ranges) {
             if (range.mobility != Mobility.FREE
                     || range.isSystem()
-                    || !model.hasMoveSlots(range.leader, range)
+                    || !model.hasBalancingSlots(range.leader, range)
                     || !range.isSettled()) {
                 continue;
             }
@@ -82,8 +93,9 @@ public final class ReplicaBalancer {
             double bytes = range.bytes / model.getMeanBytes();
             double writes = range.facts.writtenPairsPerSecond() / model.getReferenceWriteRate();
             for (NodeModel target : candidates) {
-                if (range.voters.contains(target)
-                        || !model.hasMoveSlots(target, range)
+                if (!(isOverloaded || target.bytes < BYTE_UNDERLOAD_FACTOR * model.getMeanBytes())
+                        || range.voters.contains(target)
+                        || !model.hasBalancingSlots(target, range)
                         || target.countZonePeers(others) > source.countZonePeers(others)) {
                     continue;
                 }

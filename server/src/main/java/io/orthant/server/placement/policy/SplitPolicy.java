@@ -17,8 +17,11 @@ public final class SplitPolicy {
     /** A range splits above this multiple of the target share, so that its halves end near the target. */
     private static final double MAX_SIZE_FACTOR = 1.5;
 
-    /** Higher than the size factor, because a cold or slow node inflates measurements, and a split is for good. */
-    private static final double MAX_COST_FACTOR = 2.5;
+    /** Once the cluster has its target number of ranges, only a range above this multiple splits. */
+    private static final double OUTLIER_FACTOR = 3;
+
+    /** A range splits for writes above this fraction of what the mean node applies to all of its replicas. */
+    private static final double MAX_NODE_WRITE_FRACTION = 0.5;
 
     /** Below this rate, no node notices a range's writes, whatever their share. */
     private static final double MIN_SPLIT_WRITE_RATE = 10_000;
@@ -71,7 +74,11 @@ public final class SplitPolicy {
                 // Writes get a further allowance, so that earlier splits for size cannot block them.
                 if (rangeCount < maxCount + nodeCount && isWriteHeavy(model, range)) {
                     reason = SplitReason.WRITES;
-                } else if (rangeCount < maxCount && !isGrowing && isReadHeavy(model, range, 1 / targetCount)) {
+                } else if (rangeCount < maxCount
+                        && !isGrowing
+                        && range.facts.storedBytes() >= MIN_SPLIT_BYTES
+                        && range.leaderCost * targetCount
+                                > (rangeCount < targetCount ? MAX_SIZE_FACTOR : OUTLIER_FACTOR)) {
                     reason = SplitReason.SIZE;
                 }
             }
@@ -92,13 +99,10 @@ public final class SplitPolicy {
     }
 
     private static boolean isWriteHeavy(ClusterModel model, RangeModel range) {
+        double nodeWriteRate = model.totalWriteRate
+                * ClusterModel.MAX_REPLICAS
+                / Math.max(ClusterModel.MAX_REPLICAS, model.getActiveNodeCount());
         return range.facts.writtenPairsPerSecond()
-                > Math.max(MIN_SPLIT_WRITE_RATE, model.totalWriteRate / model.getActiveNodeCount());
-    }
-
-    private static boolean isReadHeavy(ClusterModel model, RangeModel range, double targetShare) {
-        return range.facts.storedBytes() >= MIN_SPLIT_BYTES
-                && (range.bytes / model.totalBytes > MAX_SIZE_FACTOR * targetShare
-                        || model.getMeasuredShare(range) > MAX_COST_FACTOR * targetShare);
+                > Math.max(MIN_SPLIT_WRITE_RATE, MAX_NODE_WRITE_FRACTION * nodeWriteRate);
     }
 }

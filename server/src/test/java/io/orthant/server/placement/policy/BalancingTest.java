@@ -38,13 +38,15 @@ class BalancingTest {
     }
 
     @Test
-    void noisyMeasurementsMoveNothing() {
+    void noisyMeasurementsSplitAndMoveNothing() {
         ModelCluster cluster = new ModelCluster().addNodes(9, 0).loadRanges(68, 500_000, 3);
         cluster.runUntilStable(ModelCluster::planAll);
         SplittableRandom random = new SplittableRandom(3);
 
         for (int round = 0; round < 100; round++) {
-            cluster.ranges.forEach(range -> range.evaluationCores = range.bytes / 2e8 * random.nextDouble(0.9, 1.1));
+            cluster.ranges.forEach(range -> range.evaluationCores = range.bytes / 2e8 * random.nextDouble(0.5, 4));
+            assertThat(new SplitPolicy(160 << 20).planSplits(cluster.createModel(), false))
+                    .isEmpty();
             assertThat(cluster.runRound(ModelCluster::planAll)).isEmpty();
         }
     }
