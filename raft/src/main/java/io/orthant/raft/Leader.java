@@ -271,12 +271,12 @@ public final class Leader implements Role {
 
     private @Nullable Progress recordResponse(int senderId, long recoveryNonce) {
         Progress progress = progresses.get(senderId);
-        if (progress == null) {
+        // A recovery ends only after its confirmation, so such a response was sent before the state was lost.
+        if (progress == null || (recoveryNonce == 0 && !progress.isTrusted())) {
             return null;
         }
         if (recoveryNonce == 0) {
             progress.recoveryNonce = 0;
-            progress.unconfirmedRound = 0;
         } else if (recoveryNonce != progress.recoveryNonce) {
             progress.recoveryNonce = recoveryNonce;
             progress.recoveryIndex = log.getLastIndex();

@@ -169,6 +169,41 @@ class RaftNodeTest {
     }
 
     @Test
+    void delayedResponseFromBeforeAStateLossDoesNotEndTheRecovery() {
+        Leader staleLeader = group.elect(1);
+        long term = group.getNode(1).getTerm();
+        List<LogWrite> oldDisk = group.copyDisk(2);
+        group.isolatedIds.add(1);
+        group.append(group.elect(3));
+
+        group.restart(2, oldDisk, StateLoss.CERTAIN);
+        group.isolatedIds.clear();
+        group.isolatedIds.add(3);
+        long index = group.append(staleLeader);
+        group.runTicks(6);
+        group.getNode(1).handleMessage(2, new RaftMessage.AppendAccepted(term, 1, 1, 0, 0));
+        group.settle();
+        assertThat(group.getNode(1).getCommitIndex()).isLessThan(index);
+    }
+
+    @Test
+    void replicaIsNotInSyncUntilTheEndOfItsRecoveryIsDurable() {
+        Leader leader = group.elect(1);
+        group.dropFilter = packet -> packet.message() instanceof Append append && append.grant() != null;
+        group.restart(2, group.copyDisk(2), StateLoss.CERTAIN);
+        group.runTicks(4);
+        group.stalledDiskIds.add(2);
+        group.dropFilter = _ -> false;
+        group.runTicks(4);
+        assertThat(group.getNode(2).isRecovering()).isFalse();
+        assertThat(leader.isInSync(2)).isFalse();
+
+        group.stalledDiskIds.clear();
+        group.runTicks(4);
+        assertThat(leader.isInSync(2)).isTrue();
+    }
+
+    @Test
     void groupOnCopiedDisksRecoversUnanimously() {
         long index = group.append(group.elect(1));
         for (int replicaId = 1; replicaId <= 3; replicaId++) {
