@@ -117,7 +117,7 @@ final class FaultInjector {
         return message.getClass() == delayedType && receiverNodeId.equals(delayedNodeId) ? drawDuration() : 0;
     }
 
-    private void injectFault(SimulatedNode node) {
+    void injectFault(SimulatedNode node) {
         Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
         statistics.increment("fault " + fault);
         simulation.trace(() -> "fault " + fault + " on " + node);

@@ -113,7 +113,9 @@ final class ModelProducer {
     /** A write without a producer ID whose outcome is unknown may take effect after any later write. */
     private final List<ModelWrite> unorderedWrites = new ArrayList<>();
 
+    private @Nullable Request currentRequest;
     private long lastSequence;
+    private boolean hasUnknownOutcome;
 
     ModelProducer(ReferenceModel model, int producer) {
         this.model = model;
@@ -122,12 +124,15 @@ final class ModelProducer {
 
     /** Begins the next request; the previous one gets no further attempt. */
     Request beginRequest(ModelWrite write, boolean isAnonymous) {
-        return new Request(write, isAnonymous);
+        currentRequest = new Request(write, isAnonymous);
+        return currentRequest;
     }
 
-    /** Returns whether another anonymous write can be modelled; each unknown outcome weakens the check. */
+    /** Returns false for good after any unknown outcome, since nothing orders an anonymous write after that request. */
     boolean allowsAnonymousWrite() {
-        return unorderedWrites.isEmpty();
+        hasUnknownOutcome |= currentRequest != null
+                && Arrays.asList(currentRequest.knowledgeByChunk).contains(Knowledge.UNKNOWN);
+        return !hasUnknownOutcome;
     }
 
     private static Knowledge interpretReply(@Nullable OrthantException error, int chunk) {

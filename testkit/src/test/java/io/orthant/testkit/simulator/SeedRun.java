@@ -1,12 +1,10 @@
 package io.orthant.testkit.simulator;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.PlacementOptions;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.testkit.simulator.StateLossInjector.Loss;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -18,7 +16,10 @@ final class SeedRun {
     /** A long latency widens the windows in which elections, splits and reads race. */
     private static final long[] LATENCY_NANOS = {500_000, 500_000, 5_000_000, 40_000_000};
 
+    private static final long MAX_AVAILABILITY_LATENCY_NANOS = 5_000_000;
+
     private final RunStatistics statistics;
+    private final long maxLatencyNanos;
     private final SimulatedCluster.Settings settings;
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -37,7 +38,8 @@ final class SeedRun {
                 random.nextInt(4) == 0);
         cluster = new SimulatedCluster(seed, settings);
         simulation = cluster.getSimulation();
-        simulation.getNetwork().setMaxLatencyNanos(LATENCY_NANOS[random.nextInt(LATENCY_NANOS.length)]);
+        maxLatencyNanos = LATENCY_NANOS[random.nextInt(LATENCY_NANOS.length)];
+        simulation.getNetwork().setMaxLatencyNanos(maxLatencyNanos);
         clients = new CheckedCluster(cluster);
     }
 
@@ -48,8 +50,12 @@ final class SeedRun {
     /** @throws AssertionError if a check fails or a node halts without an injected cause */
     void run() {
         tracePhase("founding with " + settings);
-        cluster.initialize();
         FaultInjector faults = new FaultInjector(cluster, statistics);
+        if (random.nextInt(8) == 0) {
+            foundUnderFaults(faults);
+        } else {
+            cluster.initialize();
+        }
         int maxFillerCount = (int) Math.min(settings.heapBytes() / 128, random.nextInt(16) == 0 ? 100_000 : 512);
         Workload workload = new Workload(
                 cluster,
@@ -59,10 +65,21 @@ final class SeedRun {
                 statistics,
                 faults::handleAcknowledgement);
         workload.start();
+        if (maxLatencyNanos <= MAX_AVAILABILITY_LATENCY_NANOS && random.nextBoolean()) {
+            runForUpTo(3);
+            tracePhase("one fault");
+            new AvailabilityCheck(cluster, clients, random).checkCountsDuringOneFault();
+        }
         faults.start();
         runForUpTo(6);
+        if (random.nextInt(64) == 0) {
+            outlastFailureDetection(faults);
+        }
+        if (random.nextInt(16) == 0) {
+            copyAllDisks(faults, workload);
+        }
         for (int round = random.nextInt(3); round > 0; round--) {
-            injectStateLoss(faults);
+            injectStateLoss(faults, workload);
         }
         runForUpTo(6);
 
@@ -74,13 +91,54 @@ final class SeedRun {
         cluster.waitUntilRecovered();
         clients.checkAllData();
         tracePhase("isolation");
-        checkIsolation();
+        new AvailabilityCheck(cluster, clients, random).checkIsolation();
         statistics.add("ranges at the end", cluster.collectDescriptors().size() - 1);
         statistics.add("simulated milliseconds", simulation.getNanoTime() / 1_000_000);
         statistics.add("events", simulation.getEventCount());
     }
 
-    private void injectStateLoss(FaultInjector faults) {
+    /** The operator repeats {@code init} on the same node until it succeeds. */
+    private void foundUnderFaults(FaultInjector faults) {
+        cluster.getNodes().forEach(SimulatedNode::start);
+        faults.start();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            cluster.requestInitialization(Duration.ofSeconds(1));
+            faults.injectFault(cluster.drawNode(random));
+            runForUpTo(1);
+        }
+        faults.stop();
+        cluster.initialize();
+    }
+
+    /** Keeps a node cut off until the controller has declared it dead and has replaced its replicas. */
+    private void outlastFailureDetection(FaultInjector faults) {
+        SimulatedNode victim = cluster.drawNode(random);
+        tracePhase("long outage of " + victim);
+        statistics.increment("long outages");
+        faults.stop();
+        simulation.getNetwork().isolateNode(victim.getNodeId());
+        simulation.runFor(Duration.ofSeconds(40));
+        faults.start();
+        runForUpTo(10);
+        simulation.getNetwork().healLinks();
+    }
+
+    /** Moves the whole cluster to new disks, so that every replica is suspected of a rollback at once. */
+    private void copyAllDisks(FaultInjector faults, Workload workload) {
+        tracePhase("copy of all disks");
+        statistics.increment("copies of all disks");
+        for (SimulatedNode node : cluster.getNodes()) {
+            node.getMachine().cutPower();
+            SimulatedDisk disk = node.getMachine().getDisk();
+            disk.restoreImage(disk.copyImage(), false);
+        }
+        cluster.getNodes().forEach(SimulatedNode::start);
+        runForUpTo(3);
+        recoverUnderLoad(faults, workload);
+        faults.start();
+    }
+
+    private void injectStateLoss(FaultInjector faults, Workload workload) {
         SimulatedNode victim = cluster.drawNode(random);
         StateLossInjector injector = new StateLossInjector(victim);
         Loss loss = Loss.values()[random.nextInt(Loss.values().length)];
@@ -89,8 +147,7 @@ final class SeedRun {
         boolean hasLaggard = laggard != victim && random.nextBoolean();
         if (hasLaggard || !loss.hasLocalEvidence) {
             runForUpTo(1);
-            faults.stop();
-            cluster.waitUntilRecovered();
+            recoverUnderLoad(faults, workload);
         }
         if (hasLaggard) {
             simulation.getNetwork().isolateNode(laggard.getNodeId());
@@ -111,9 +168,15 @@ final class SeedRun {
         runForUpTo(5);
         simulation.getNetwork().healLinks();
         // Another loss is covered only after this one is repaired.
-        faults.stop();
-        cluster.waitUntilRecovered();
+        recoverUnderLoad(faults, workload);
         faults.start();
+    }
+
+    private void recoverUnderLoad(FaultInjector faults, Workload workload) {
+        faults.stop();
+        workload.setOperatorSuspended(true);
+        cluster.waitUntilRecovered();
+        workload.setOperatorSuspended(false);
     }
 
     private void separateNodes(List<SimulatedNode> side) {
@@ -125,44 +188,6 @@ final class SeedRun {
                     simulation.getNetwork().cutLink(outside.getNodeId(), inside.getNodeId());
                 }
             }
-        }
-    }
-
-    /** Stops random nodes. Every range with a running majority must serve, through any node, and no other may (I7, P4). */
-    private void checkIsolation() {
-        cluster.waitUntilRecovered();
-        Collection<RangeDescriptor> ranges =
-                cluster.collectDescriptors().tailMap(0L).values();
-        SimulatedNode endpoint = cluster.drawNode(random);
-        for (SimulatedNode node : cluster.getNodes()) {
-            if (node != endpoint && random.nextBoolean()) {
-                if (random.nextBoolean()) {
-                    node.getMachine().killProcess();
-                } else {
-                    node.pause();
-                }
-            }
-        }
-        RangeDescriptor range = List.copyOf(ranges).get(random.nextInt(ranges.size()));
-        boolean hasMajority = range.configuration().getVoters().stream()
-                        .filter(voter -> cluster.getNode(voter.nodeId()).isRunning())
-                        .count()
-                >= range.configuration().getQuorumSize();
-        IdInterval interval = range.interval();
-        boolean serves = hasMajority
-                ? clients.tryCount(endpoint, interval) && clients.tryUpdate(endpoint, interval)
-                : simulation.awaitResult(clients.sendCount(endpoint, interval, Duration.ofMillis(500)));
-        // A move or split that was under way changes which nodes are the majority.
-        if (serves != hasMajority && range.equals(cluster.collectDescriptors().get(range.getRangeId()))) {
-            throw new Violation(
-                    Violation.Check.ISOLATION,
-                    "range " + range.getRangeId() + (serves ? " serves without" : " fails with")
-                            + " a majority through "
-                            + endpoint + "; running: "
-                            + cluster.getNodes().stream()
-                                    .filter(SimulatedNode::isRunning)
-                                    .toList()
-                            + cluster.describeReplicas());
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -87,8 +88,20 @@ final class SimulatedCluster {
     void initialize() {
         nodes.forEach(SimulatedNode::start);
         simulation.runFor(POLL_INTERVAL);
-        simulation.awaitResult(nodes.getFirst().findCore().getAdmin().initialize(nodes.size(), RECOVERY_TIMEOUT));
+        simulation.awaitResult(requestInitialization(RECOVERY_TIMEOUT));
         waitUntilRecovered();
+    }
+
+    /** Sends {@code init} to the first node; the future completes with any reply. */
+    CompletableFuture<Void> requestInitialization(Duration timeout) {
+        CompletableFuture<Void> reply = new CompletableFuture<>();
+        nodes.getFirst()
+                .sendRequest(
+                        "init",
+                        timeout,
+                        core -> core.getAdmin().initialize(nodes.size(), timeout),
+                        (_, _) -> reply.complete(null));
+        return reply;
     }
 
     void checkReplicas() {

@@ -112,8 +112,8 @@ final class SimulatedNode {
         CompletableFuture<T> reply = new CompletableFuture<>();
         reply.whenComplete((result, failure) -> simulation.schedule(0, () -> {
             OrthantException error = failure == null ? null : OrthantException.from(failure);
-            simulation.trace(
-                    () -> "client <= " + getNodeId() + " " + description + ": " + (error == null ? result : error));
+            simulation.trace(() -> "client <= " + getNodeId() + " " + description + ": "
+                    + (error == null ? String.valueOf(result).replace('\n', ' ') : error.getMessage()));
             if (error != null && error.getCode() == ErrorCode.INTERNAL) {
                 throw new AssertionError("internal error in " + description + ": " + error.getDetail(), error);
             }

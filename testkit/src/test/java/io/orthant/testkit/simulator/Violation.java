@@ -19,6 +19,8 @@ final class Violation extends AssertionError {
         DIVERGENCE,
         /** A range with a running majority fails, or one without it answers (I7). */
         ISOLATION,
+        /** A count fails or takes a second while only one node has a fault. */
+        AVAILABILITY,
         /** The cluster does not recover after the faults end. */
         LIVENESS
     }

@@ -27,6 +27,7 @@ final class Workload {
     private final int[] abandonedWriteCounts = new int[Users.PRODUCER_COUNT];
     private int activeProducerCount;
     private boolean isStopped;
+    private boolean isOperatorSuspended;
 
     Workload(
             SimulatedCluster cluster,
@@ -55,19 +56,27 @@ final class Workload {
         repeatRandomly(8 * meanPauseNanos, this::sendLateDuplicate);
         repeatRandomly(100_000_000, cluster::checkReplicas);
         if (random.nextInt(8) != 0) {
-            repeatRandomly(400_000_000L << random.nextInt(3), this::sendSplit);
+            repeatOperation(400_000_000L << random.nextInt(3), this::sendSplit);
         }
         if (random.nextInt(8) != 0) {
-            repeatRandomly(200_000_000L << random.nextInt(4), this::sendMove);
+            repeatOperation(200_000_000L << random.nextInt(4), this::sendMove);
+        }
+        if (random.nextInt(8) == 0) {
+            repeatOperation(3_000_000_000L, this::drainAndResume);
         }
         if (random.nextBoolean()) {
-            repeatRandomly(500_000_000, this::transferLeadership);
+            repeatOperation(500_000_000, this::transferLeadership);
         }
     }
 
     /** Starts no further request; the producers still retry their current ones. */
     void stop() {
         isStopped = true;
+    }
+
+    /** Suspends splits, moves and transfers, which would keep the cluster from ever being fully in sync. */
+    void setOperatorSuspended(boolean isOperatorSuspended) {
+        this.isOperatorSuspended = isOperatorSuspended;
     }
 
     boolean hasPendingWrite() {
@@ -158,6 +167,22 @@ final class Workload {
         }
     }
 
+    private void drainAndResume() {
+        String nodeId = cluster.drawNode(random).getNodeId();
+        Duration timeout = drawTimeout();
+        drawEndpoint()
+                .sendRequest(
+                        "drain " + nodeId,
+                        timeout,
+                        core -> core.getAdmin().drainNode(nodeId, timeout),
+                        (_, _) -> drawEndpoint()
+                                .sendRequest(
+                                        "resume " + nodeId,
+                                        timeout,
+                                        core -> core.getAdmin().resumeNode(nodeId, timeout),
+                                        (_, _) -> {}));
+    }
+
     private void transferLeadership() {
         RangeDescriptor range = drawRange();
         SimulatedNode leader = range == null ? null : cluster.findLeader(range.getRangeId());
@@ -188,6 +213,14 @@ final class Workload {
 
     private long drawDelay(long meanNanos) {
         return random.nextLong(2 * meanNanos);
+    }
+
+    private void repeatOperation(long meanNanos, Runnable operation) {
+        repeatRandomly(meanNanos, () -> {
+            if (!isOperatorSuspended) {
+                operation.run();
+            }
+        });
     }
 
     private void repeatRandomly(long meanNanos, Runnable action) {

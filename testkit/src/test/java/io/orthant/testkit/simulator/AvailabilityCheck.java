@@ -1,0 +1,97 @@
+package io.orthant.testkit.simulator;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.random.RandomGenerator;
+
+/** The checks of what must keep working during a fault. Both start from a fully replicated cluster. */
+final class AvailabilityCheck {
+    /** The promised maximum latency of a count during one fault. */
+    private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration FAULT_DURATION = Duration.ofSeconds(2);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final CheckedCluster clients;
+    private final RandomGenerator random;
+
+    AvailabilityCheck(SimulatedCluster cluster, CheckedCluster clients, RandomGenerator random) {
+        this.cluster = cluster;
+        this.clients = clients;
+        this.random = random;
+        simulation = cluster.getSimulation();
+    }
+
+    /** Pauses, kills or cuts off one node, preferably in a split or move. Every count through another node must succeed. */
+    void checkCountsDuringOneFault() {
+        NavigableMap<Long, RangeDescriptor> descriptors = cluster.collectDescriptors();
+        simulation.runUntil(() -> !descriptors.equals(cluster.collectDescriptors()), Duration.ofMillis(200));
+        simulation.runFor(Duration.ofNanos(random.nextLong(10_000_000)));
+        SimulatedNode victim = cluster.drawNode(random);
+        simulation.trace(() -> "the only fault is on " + victim);
+        switch (random.nextInt(3)) {
+            case 0 -> victim.pause();
+            case 1 -> victim.getMachine().killProcess();
+            default -> simulation.getNetwork().isolateNode(victim.getNodeId());
+        }
+        long endNanos = simulation.getNanoTime() + FAULT_DURATION.toNanos();
+        while (simulation.getNanoTime() < endNanos) {
+            SimulatedNode endpoint = cluster.drawNode(random);
+            if (endpoint != victim
+                    && !simulation.awaitResult(clients.sendCount(endpoint, IdInterval.ALL, COUNT_TIMEOUT))) {
+                throw new Violation(
+                        Violation.Check.AVAILABILITY,
+                        "a count through " + endpoint + " fails although only " + victim + " has a fault"
+                                + cluster.describeReplicas());
+            }
+            simulation.runFor(Duration.ofMillis(random.nextLong(200)));
+        }
+        simulation.getNetwork().healLinks();
+        victim.resume();
+        victim.start();
+    }
+
+    /** Stops random nodes. Every range with a running majority must serve, through any node, and no other may (I7, P4). */
+    void checkIsolation() {
+        cluster.waitUntilRecovered();
+        Collection<RangeDescriptor> ranges =
+                cluster.collectDescriptors().tailMap(0L).values();
+        SimulatedNode endpoint = cluster.drawNode(random);
+        for (SimulatedNode node : cluster.getNodes()) {
+            if (node != endpoint && random.nextBoolean()) {
+                if (random.nextBoolean()) {
+                    node.getMachine().killProcess();
+                } else {
+                    node.pause();
+                }
+            }
+        }
+        RangeDescriptor range = List.copyOf(ranges).get(random.nextInt(ranges.size()));
+        boolean hasMajority = range.configuration().getVoters().stream()
+                        .filter(voter -> cluster.getNode(voter.nodeId()).isRunning())
+                        .count()
+                >= range.configuration().getQuorumSize();
+        IdInterval interval = range.interval();
+        boolean serves = hasMajority
+                ? clients.tryCount(endpoint, interval) && clients.tryUpdate(endpoint, interval)
+                : simulation.awaitResult(clients.sendCount(endpoint, interval, Duration.ofMillis(500)));
+        // A move or split that was under way changes which nodes are the majority.
+        if (serves != hasMajority && range.equals(cluster.collectDescriptors().get(range.getRangeId()))) {
+            throw new Violation(
+                    Violation.Check.ISOLATION,
+                    "range " + range.getRangeId() + (serves ? " serves without" : " fails with")
+                            + " a majority through "
+                            + endpoint + "; running: "
+                            + cluster.getNodes().stream()
+                                    .filter(SimulatedNode::isRunning)
+                                    .toList()
+                            + cluster.describeReplicas());
+        }
+    }
+}
