@@ -32,7 +32,7 @@ public final class NodeCore {
         placement = new Placement(environment, transport, replicas, options.placement());
         ClusterView view = placement.getView();
         if (options.usesRelays()) {
-            queries = new QueryCoordinator(environment, transport, replicas, view, FanOut.TREE);
+            queries = new QueryCoordinator(environment, transport, replicas, view, FanOut.FORWARD_TREE);
             writes = new WriteCoordinator(environment, transport, replicas, view, 1);
         } else {
             queries = new QueryCoordinator(environment, transport, replicas, view);

@@ -42,7 +42,7 @@ class CountsUnderFaultsTest {
     private long maxLatencyNanos;
 
     static Stream<Arguments> listFaults() {
-        return Stream.of(FanOut.DIRECT, FanOut.FORWARD, FanOut.TREE)
+        return Stream.of(FanOut.DIRECT, FanOut.FORWARD_TREE)
                 .flatMap(fanOut -> Stream.of(Fault.values()).map(fault -> Arguments.of(fanOut, fault)));
     }
 
@@ -50,20 +50,16 @@ class CountsUnderFaultsTest {
     @MethodSource("listFaults")
     void countsStayFreshAndDoNotWaitForAnElection(FanOut fanOut, Fault fault) {
         startCluster(Long.getLong("seed", 1), fanOut);
-        // The first node leads ranges, and it is a delegate in both designs.
+        // The first node leads ranges, and it is an aggregator.
         TestNode victim = cluster.nodes.getFirst();
         assertThat(cluster.listRanges()).map(RangeInfo::leaderNodeId).contains(victim.getNodeId());
-        entryNodes = cluster.nodes.subList(1, NODE_COUNT);
-        runLoad(Duration.ofMillis(300), () -> true);
-        simulation.schedule(MILLISECONDS.toNanos(50), () -> injectFault(fault, victim));
-        runLoad(Duration.ofSeconds(2), () -> true);
-        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
+        checkFault(fault, victim);
     }
 
     @ParameterizedTest
     @EnumSource(
             value = FanOut.class,
-            names = {"DIRECT", "TREE"})
+            names = {"DIRECT", "FORWARD_TREE"})
     void splitsAndMovesCostOnlyRetries(FanOut fanOut) {
         startCluster(Long.getLong("seed", 2), fanOut);
         ClusterAdmin admin = cluster.nodes.getFirst().admin();
@@ -81,6 +77,21 @@ class CountsUnderFaultsTest {
             runLoad(Duration.ZERO, move::isDone);
             move.join();
         }
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void failedForwardingTargetIsHedged(Fault fault) {
+        startCluster(Long.getLong("seed", 3), FanOut.FORWARD_TREE);
+        checkFault(fault, cluster.nodes.getLast());
+    }
+
+    private void checkFault(Fault fault, TestNode victim) {
+        entryNodes = cluster.nodes.stream().filter(node -> !node.equals(victim)).toList();
+        runLoad(Duration.ofMillis(300), () -> true);
+        simulation.schedule(MILLISECONDS.toNanos(50), () -> injectFault(fault, victim));
+        runLoad(Duration.ofSeconds(2), () -> true);
         assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
     }
 

@@ -41,7 +41,7 @@ class FanOutTrafficTest {
     }
 
     @Test
-    void treeNeedsFewerMessagesThanAQueryHasReplicaNodes() {
+    void largeClusterNeedsNoAllToAllConnections() {
         for (String name : System.getProperty("fanouts", "AUTOMATIC").split(",", -1)) {
             FanOut fanOut = FanOut.valueOf(name);
             Collection<NodeTraffic> traffic = measureTraffic(fanOut);

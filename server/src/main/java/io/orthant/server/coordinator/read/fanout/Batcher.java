@@ -24,11 +24,9 @@ final class Batcher {
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
 
-    /** A message pair costs its sender about 100 microseconds; this gap leaves half of the loop to replication. */
-    private static final long GAP_NANOS_PER_MESSAGE = TimeUnit.MICROSECONDS.toNanos(200);
-
-    /** In small clusters the limit on batches in flight suffices, and a timer would only add latency. */
-    private static final int MIN_PACED_MESSAGE_COUNT = 16;
+    /** A message pair costs its sender about 100 microseconds; this gap keeps batches to a third of the loop. */
+    private static final long GAP_NANOS_PER_MESSAGE =
+            TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("orthant.fanout.gap", 300));
 
     private final class ScopeQueue {
         final Scope scope;
@@ -68,7 +66,7 @@ final class Batcher {
                 inFlightCount++;
                 messageCount = batchStarter.applyAsInt(new Batch(taken, this::releaseSlot));
             }
-            if (messageCount >= MIN_PACED_MESSAGE_COUNT) {
+            if (messageCount > maxUnpacedMessageCount) {
                 loop.schedule(messageCount * GAP_NANOS_PER_MESSAGE, this::endFlush);
             } else {
                 endFlush();
@@ -87,11 +85,16 @@ final class Batcher {
     }
 
     private final EventLoop loop;
+    private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
 
-    /** {@code batchStarter} returns the number of messages that it has sent. */
-    Batcher(EventLoop loop, ToIntFunction<Batch> batchStarter) {
+    /**
+     * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
+     * @param batchStarter returns the number of messages that it has sent
+     */
+    Batcher(EventLoop loop, int maxUnpacedMessageCount, ToIntFunction<Batch> batchStarter) {
+        this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         this.loop = loop;
         this.batchStarter = batchStarter;
     }

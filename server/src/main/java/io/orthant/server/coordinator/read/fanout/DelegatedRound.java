@@ -5,10 +5,8 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
-import io.orthant.server.placement.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,7 @@ final class DelegatedRound {
         }
     }
 
-    private final Dispatcher dispatcher;
+    private final Delegator delegator;
     private final Batch batch;
     private final Slicer.Layout layout;
     private final HedgePolicy.Attempts attempts;
@@ -38,11 +36,11 @@ final class DelegatedRound {
     private final List<JobResult> results = new ArrayList<>();
     private int pendingCount;
 
-    DelegatedRound(Dispatcher dispatcher, Batch batch, Slicer.Layout layout) {
-        this.dispatcher = dispatcher;
+    DelegatedRound(Delegator delegator, Batch batch, Slicer.Layout layout) {
+        this.delegator = delegator;
         this.batch = batch;
         this.layout = layout;
-        attempts = dispatcher.hedgePolicy.createAttempts(batch);
+        attempts = delegator.hedgePolicy.createAttempts(batch);
         layout.slices().forEach(slice -> reads.add(new SliceRead(slice)));
         batch.getJobs().forEach(job -> results.add(JobResult.ofNoRange(job, JobResult.Status.COMPLETE)));
         pendingCount = reads.size();
@@ -51,7 +49,7 @@ final class DelegatedRound {
     /** Returns the number of requests sent. */
     int start() {
         reads.forEach(this::sendSlice);
-        dispatcher.ticker.addPoller(this::poll);
+        delegator.ticker.addPoller(this::poll);
         return reads.size();
     }
 
@@ -59,7 +57,7 @@ final class DelegatedRound {
         if (pendingCount == 0) {
             return false;
         }
-        if (batch.isAbandoned(dispatcher.loop.getNanoTime())) {
+        if (batch.isAbandoned(delegator.loop.getNanoTime())) {
             pendingCount = 0;
             attempts.cancelAll(false);
             batch.complete(batch.getJobs().stream()
@@ -82,29 +80,13 @@ final class DelegatedRound {
     }
 
     private void sendSlice(SliceRead read) {
-        String nodeId = read.triedNodeIds.size() < MAX_DELEGATE_ATTEMPTS ? chooseDelegate(read) : dispatcher.nodeId;
+        String nodeId = read.triedNodeIds.size() < MAX_DELEGATE_ATTEMPTS
+                ? delegator.chooseDelegate(layout, read.slice, read.triedNodeIds)
+                : delegator.nodeId;
         read.triedNodeIds.add(nodeId);
-        Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), dispatcher.width);
+        Request request =
+                new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.isForwarding, delegator.width);
         read.latestAttempt = attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
-    }
-
-    /** Delegates are spread evenly over the sorted nodes, and the successors of each are its substitutes. */
-    private String chooseDelegate(SliceRead read) {
-        List<String> nodeIds = layout.nodeIds();
-        int stride = Math.max(1, nodeIds.size() / layout.sliceCount());
-        int column = Math.floorMod(
-                new SplittableRandom(dispatcher.nodeId.hashCode()).nextInt(), Math.min(dispatcher.width, stride));
-        for (int offset = 0; offset < nodeIds.size(); offset++) {
-            String nodeId = nodeIds.get((read.slice.index() * stride + column + offset) % nodeIds.size());
-            NodeInfo node = dispatcher.view.findNode(nodeId);
-            if (node != null
-                    && node.state().isRunning()
-                    && !read.triedNodeIds.contains(nodeId)
-                    && !dispatcher.detector.isSuspected(nodeId)) {
-                return nodeId;
-            }
-        }
-        return dispatcher.nodeId;
     }
 
     private void handleResponse(SliceRead read, Response response) {
@@ -113,7 +95,7 @@ final class DelegatedRound {
         }
         read.isDone = true;
         if (read == reads.getFirst()) {
-            dispatcher.width = result.width();
+            delegator.width = result.width();
         }
         for (int index = 0; index < results.size(); index++) {
             results.set(index, results.get(index).merge(result.results().get(index)));

@@ -2,46 +2,43 @@ package io.orthant.server.coordinator.read.fanout;
 
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.quorum.Batch;
-import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.quorum.QuorumReader;
-import io.orthant.server.coordinator.read.rpc.FailureDetector;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
-import io.orthant.server.coordinator.read.rpc.Ticker;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
 public final class Dispatcher {
-    final String nodeId;
-    final EventLoop loop;
-    final ClusterView view;
-    final Ticker ticker;
-    final FailureDetector detector;
-    final HedgePolicy hedgePolicy;
-
-    /** The number of delegates per slice, as a delegate last suggested it. */
-    int width = 1;
+    /** Up to this many nodes, a direct round costs its coordinator under 3 ms, about as much as two more hops. */
+    private static final int MAX_DIRECT_NODE_COUNT = 24;
 
     private final QuorumReader reader;
-    private final Slicer slicer;
     private final Batcher entryBatcher;
-    private final DelegateService delegateService;
+    private final DelegateService forwardingService;
+    private final DelegateService aggregatorService;
 
     public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
-        this.view = view;
-        nodeId = environment.nodeId();
-        loop = environment.loop();
-        ticker = rpc.getTicker();
-        detector = rpc.getDetector();
-        hedgePolicy = new HedgePolicy(rpc, environment.metrics());
+        EventLoop loop = environment.loop();
         reader = new QuorumReader(environment, view, rpc);
-        slicer = new Slicer(loop, view, fanOut);
-        entryBatcher = new Batcher(loop, this::startEntryBatch);
-        delegateService = new DelegateService(loop, view, new Batcher(loop, reader::startBatch));
+        int directLimit = fanOut == FanOut.AUTOMATIC ? MAX_DIRECT_NODE_COUNT : 0;
+        Delegator tree = new Delegator(environment, view, rpc, reader, Delegator.Level.SLICE, directLimit);
+        Delegator.Level forwardLevel =
+                fanOut == FanOut.FORWARD ? Delegator.Level.FORWARD : Delegator.Level.FORWARD_TO_TREE;
+        ToIntFunction<Batch> entryStarter = switch (fanOut) {
+            case DIRECT -> reader::startBatch;
+            case TREE -> tree::startBatch;
+            case FORWARD, FORWARD_TREE, AUTOMATIC ->
+                new Delegator(environment, view, rpc, reader, forwardLevel, directLimit)::startBatch;
+        };
+        // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
+        entryBatcher = new Batcher(loop, MAX_DIRECT_NODE_COUNT, entryStarter);
+        forwardingService = new DelegateService(loop, view, new Batcher(loop, 0, tree::startBatch));
+        aggregatorService = new DelegateService(loop, view, new Batcher(loop, 0, reader::startBatch));
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */
@@ -54,14 +51,6 @@ public final class Dispatcher {
     }
 
     public void handleDelegate(Request.Delegate request, RpcServer.ActiveCall call) {
-        delegateService.handleRequest(request, call);
-    }
-
-    private int startEntryBatch(Batch batch) {
-        if (slicer.isAlwaysDirect() || batch.getScope().intervals().isEmpty()) {
-            return reader.startBatch(batch);
-        }
-        Slicer.Layout layout = slicer.getLayout(batch.getScope().getBounds());
-        return layout.slices().isEmpty() ? reader.startBatch(batch) : new DelegatedRound(this, batch, layout).start();
+        (request.isForwarded() ? forwardingService : aggregatorService).handleRequest(request, call);
     }
 }

@@ -10,7 +10,9 @@ public enum FanOut {
     FORWARD,
     /** The node splits the ranges into slices, and sends its counts to an aggregator for each slice. */
     TREE,
-    /** {@link #DIRECT} in small clusters, and otherwise {@link #TREE}. */
+    /** Like {@link #FORWARD}, and each coordinator is the root of a {@link #TREE}. */
+    FORWARD_TREE,
+    /** {@link #DIRECT} for a query that involves few nodes, and otherwise {@link #FORWARD_TREE}. */
     AUTOMATIC;
 
     /** Reads the system property {@code orthant.fanout}, which exists to compare the designs; see journal/fan-out.md. */

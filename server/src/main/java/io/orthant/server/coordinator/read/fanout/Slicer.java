@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * nodes that disagree only batch less, because the slices of each tile the interval.
  */
 final class Slicer {
-    /** Up to this many nodes, a direct round costs its coordinator under 3 ms, about as much as another hop. */
-    private static final int MAX_DIRECT_NODE_COUNT = 24;
 
     /** The list of nodes and the routes change rarely, and a stale result is still correct. */
     private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -36,18 +34,15 @@ final class Slicer {
 
     private final EventLoop loop;
     private final ClusterView view;
-    private final FanOut fanOut;
+    private final int maxDirectNodeCount;
+    private final boolean isSingleSlice;
     private @Nullable Layout cachedLayout;
 
-    Slicer(EventLoop loop, ClusterView view, FanOut fanOut) {
+    Slicer(EventLoop loop, ClusterView view, int maxDirectNodeCount, boolean isSingleSlice) {
         this.loop = loop;
         this.view = view;
-        this.fanOut = fanOut;
-    }
-
-    boolean isAlwaysDirect() {
-        return fanOut == FanOut.DIRECT
-                || (fanOut == FanOut.AUTOMATIC && view.getNodes().size() <= MAX_DIRECT_NODE_COUNT);
+        this.maxDirectNodeCount = maxDirectNodeCount;
+        this.isSingleSlice = isSingleSlice;
     }
 
     Layout getLayout(IdInterval interval) {
@@ -64,15 +59,17 @@ final class Slicer {
         // Nodes that are down stay in the list, so that a failure moves only their own slices.
         List<String> nodeIds = view.getNodes().stream().map(NodeInfo::nodeId).toList();
         int replicaNodeCount = Math.min(nodeIds.size(), 2 * routes.size());
-        int sliceCount = fanOut == FanOut.FORWARD
+        int sliceCount = isSingleSlice
                 ? 1
                 : FIXED_SLICE_COUNT > 0 ? FIXED_SLICE_COUNT : (int) Math.ceil(Math.sqrt(replicaNodeCount));
         List<Slice> slices = new ArrayList<>();
-        if (replicaNodeCount > (fanOut == FanOut.AUTOMATIC ? MAX_DIRECT_NODE_COUNT : 0)) {
+        if (replicaNodeCount > maxDirectNodeCount) {
             Map<Integer, List<IdInterval>> piecesByIndex = new TreeMap<>();
             for (Route route : routes) {
                 piecesByIndex
-                        .computeIfAbsent(Math.floorMod(hashReplicaSet(route), sliceCount), _ -> new ArrayList<>())
+                        .computeIfAbsent(
+                                isSingleSlice ? 0 : Math.floorMod(hashReplicaSet(route), sliceCount),
+                                _ -> new ArrayList<>())
                         .add(route.getInterval().intersect(interval));
             }
             piecesByIndex.forEach((index, pieces) -> slices.add(new Slice(index, Scope.ofPieces(pieces))));

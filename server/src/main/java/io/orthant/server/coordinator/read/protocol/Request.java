@@ -25,9 +25,10 @@ public sealed interface Request {
     /**
      * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
      *
+     * @param isForwarded whether the receiver delegates slices of {@code scope} in turn, instead of asking the replicas
      * @param width the number of delegates over which the sender assumes that requests for this scope are spread
      */
-    record Delegate(List<Job> jobs, Scope scope, int width) implements Request {}
+    record Delegate(List<Job> jobs, Scope scope, boolean isForwarded, int width) implements Request {}
 
     /** Asks for the first IDs of {@code expression} at or above {@code fromId} in a pinned version. */
     record SelectIds(

@@ -3,8 +3,6 @@ package io.orthant.server.coordinator.read.service;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.expression.Expression;
-import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -16,28 +14,20 @@ import java.util.List;
 
 /** The jobs of a frame, compiled once for all ranges. Immutable. */
 final class CompiledJobs {
-    private record CompiledJob(Job job, List<Plan> plans, List<Operand> operands) {}
 
     private final List<CompiledJob> jobs = new ArrayList<>();
     private final List<Plan> countPlans = new ArrayList<>();
     private final int valueCount;
 
     /** The coordinator has validated the expressions. */
-    CompiledJobs(List<Job> sourceJobs) {
+    CompiledJobs(List<Job> sourceJobs, PlanCache cache) {
         int totalValueCount = 0;
         for (Job job : sourceJobs) {
-            List<Expression> expressions = new ArrayList<>(job.arguments().size());
-            List<Plan> plans = new ArrayList<>(job.arguments().size());
-            if (job.kind() != Job.Kind.SUGGEST_TAGS) {
-                job.arguments().forEach(text -> expressions.add(ExpressionParser.parse(text)));
-            }
-            if (job.getValueCount() > 0) {
-                expressions.forEach(expression -> plans.add(Plan.compile(expression)));
-            }
+            CompiledJob compiled = cache.compileJob(job);
             if (job.kind() == Job.Kind.COUNT) {
-                countPlans.addAll(plans);
+                countPlans.addAll(compiled.plans());
             }
-            jobs.add(new CompiledJob(job, plans, job.operandCount() == 0 ? List.of() : Operand.listAll(expressions)));
+            jobs.add(compiled);
             totalValueCount += job.getValueCount();
         }
         valueCount = totalValueCount;

@@ -30,6 +30,7 @@ public final class FrameService {
     private final Environment environment;
     private final LocalReplicas replicas;
     private final PinTable pins;
+    private final PlanCache planCache = new PlanCache();
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
@@ -81,7 +82,7 @@ public final class FrameService {
             return;
         }
         activeJobCount += frame.jobs().size();
-        FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), evaluations -> {
+        FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), planCache, evaluations -> {
             activeJobCount -= frame.jobs().size();
             call.respond(new Response.FrameResult(attestations, evaluations, routes));
         });

@@ -27,6 +27,7 @@ final class FrameWork {
     private final List<Job> jobs;
     private final RpcServer.ActiveCall call;
     private final EventLoop loop;
+    private final PlanCache planCache;
     private final Consumer<List<Evaluation>> callback;
     private final @Nullable Evaluation[] evaluations;
     private final AtomicInteger pendingCount;
@@ -37,9 +38,11 @@ final class FrameWork {
             RpcServer.ActiveCall call,
             int rangeCount,
             EventLoop loop,
+            PlanCache planCache,
             Consumer<List<Evaluation>> callback) {
         this.call = call;
         this.loop = loop;
+        this.planCache = planCache;
         this.callback = callback;
         jobs = frame.jobs();
         evaluations = new Evaluation[rangeCount];
@@ -57,7 +60,7 @@ final class FrameWork {
     /** The first worker compiles for all, which keeps parsing off the event loop. */
     synchronized CompiledJobs compileJobs() {
         if (compiledJobs == null) {
-            compiledJobs = new CompiledJobs(jobs);
+            compiledJobs = new CompiledJobs(jobs, planCache);
         }
         return compiledJobs;
     }
