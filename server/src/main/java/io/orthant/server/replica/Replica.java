@@ -41,7 +41,7 @@ final class Replica implements LocalReplica {
     private final Applier applier;
     private final ReplicaPersistence persistence;
     private final LongAdder evaluationNanos = new LongAdder();
-    /** Senders that the applied configuration lacks. An uncommitted entry may give their IDs to other nodes. */
+    /** Senders that the applied configuration lacks. */
     private final Map<Integer, String> senderNodeIds = new HashMap<>();
     /** Entries through this index are a replay, whose digests no other replica is waiting for. */
     private final long openedIndex;
@@ -400,7 +400,12 @@ final class Replica implements LocalReplica {
         }
     }
 
+    /** The latest configuration comes last: it may be uncommitted, and drop a live member or misassign an ID. */
     private @Nullable String findNodeId(int replicaId) {
+        Member applied = getDescriptor().configuration().findMember(replicaId);
+        if (applied != null) {
+            return applied.nodeId();
+        }
         Member member = raft.getLog().getLatestConfiguration().findMember(replicaId);
         return senderNodeIds.getOrDefault(replicaId, member == null ? null : member.nodeId());
     }
