@@ -54,6 +54,12 @@ A body reserves its `Content-Length` before it is read. Reserving bytes as they 
 bodies would each get part of the budget, and all would fail. Requests of up to 8 KiB reserve nothing, so bulk traffic
 cannot lock counts out.
 
+With a 256 MiB heap, concurrent bodies of up to 64 MiB (dense, scattered, one long string, one long number, deep nesting)
+each got 200, 400, 413 or 429, and counts kept working. That run showed a flaw: a page of IDs reserved memory for its
+`limit`, not its result, so 59 of 60 concurrent requests with `limit` 1,000,000 were refused, and would have been for an
+audience of three users too. The fault test hit the same 429. Pages of 4,096 and 65,536 now run first, and a larger
+reservation is made only if more IDs follow.
+
 ## The first request after a restart
 
 The first count on a restarted node took 368, 317 and 431 ms, against 5 ms for the third. Jackson's mapper, the HTTP codec

@@ -10,9 +10,16 @@ import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +99,22 @@ class ApiContractTest {
         byte[] bitmap = api.post("/v1/export", "{'expression': 'a', 'format': 'roaring64'}")
                 .body();
         assertThat(PortableRoaring.decode(bitmap, true).toArray()).containsExactly(1, 2, 70000, Long.MAX_VALUE);
+    }
+
+    @Test
+    void servesLargeLimitConcurrentlyAndInFull() {
+        byte[] query = "{\"expression\": \"a\", \"limit\": 1000000}".getBytes(StandardCharsets.UTF_8);
+        try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            Stream.generate(() -> CompletableFuture.supplyAsync(() -> api.send("POST", "/v1/users", query), clients))
+                    .limit(32)
+                    .toList()
+                    .forEach(reply -> reply.join().expectSuccess());
+        }
+        String userIds = Arrays.toString(LongStream.range(1000, 6000).toArray());
+        writer.post("/v1/updates", "{'updates': [{'op': 'add', 'tag': 'many', 'user_ids': " + userIds + "}]}")
+                .expectSuccess();
+        api.post("/v1/users", "{'expression': 'many', 'limit': 5000}")
+                .expectJson("{'user_ids': " + userIds + ", 'next_id': null}");
     }
 
     @Test

@@ -101,7 +101,7 @@ public final class Request {
         };
     }
 
-    long getElapsedNanos() {
+    public long getElapsedNanos() {
         return System.nanoTime() - startNanos;
     }
 

@@ -1,16 +1,18 @@
 package io.orthant.server.http.parameter;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.client.api.Json;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,11 +29,20 @@ import org.jspecify.annotations.Nullable;
 public final class Parameters {
     public static final Parameters EMPTY = new Parameters();
 
+    /** Twice the longest expression. Jackson's own limit would let one string take 40 MB while it is read. */
+    private static final int MAX_STRING_CHARS = 2 << 20;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(MAX_STRING_CHARS)
+                    .build())
+            .build();
+
     private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,30}");
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\w-]{1,40}");
 
-    /** Jackson's own way to quote a location inside a message, which names its configuration. */
-    private static final Pattern NESTED_SOURCE = Pattern.compile("Source: [^;]*; ");
+    /** The parts of Jackson's messages that name its configuration. */
+    private static final Pattern LIBRARY_DETAILS = Pattern.compile("Source: [^;]*; |, from `[^`]*`");
 
     /** Keeps one request from filling a log. */
     private static final int MAX_LOGGED_CHARS = 4096;
@@ -42,19 +53,24 @@ public final class Parameters {
 
     /** Parses a JSON object from the first {@code length} of {@code bytes}; an empty body has no fields. */
     public static Parameters parseJson(byte[] bytes, int length, List<Field<?>> fields) {
-        try (JsonParser parser = Json.MAPPER.getFactory().createParser(bytes, 0, length)) {
+        try (JsonParser parser = FACTORY.createParser(bytes, 0, length)) {
             return parser.nextToken() == null ? EMPTY : readObject(parser, fields);
+        } catch (StreamConstraintsException e) {
+            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the body is past a limit: " + describeJsonError(e));
         } catch (JsonProcessingException e) {
             JsonLocation location = e.getLocation();
             String position =
                     location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-            String reason = NESTED_SOURCE.matcher(e.getOriginalMessage()).replaceAll("");
-            throw createError("the body is not valid JSON" + position + ": " + reason);
+            throw createError("the body is not valid JSON" + position + ": " + describeJsonError(e));
         } catch (CharConversionException e) {
             throw createError("the body is not valid UTF-8: " + e.getMessage());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static String describeJsonError(JsonProcessingException error) {
+        return LIBRARY_DETAILS.matcher(error.getOriginalMessage()).replaceAll("");
     }
 
     /** Parses a decoded query string by the same rules as a JSON object. */

@@ -93,6 +93,14 @@ class ParametersTest {
     }
 
     @Test
+    void refusesLongStringWhileReadingIt() {
+        assertThatThrownBy(() -> parse("{\"expression\": \"" + "a".repeat(3 << 20) + "\"}"))
+                .hasMessageStartingWith("limit_exceeded")
+                .hasMessageContaining("2097152")
+                .hasMessageNotContaining("`");
+    }
+
+    @Test
     void readsQueryStringByFieldType() {
         Parameters parameters = Parameters.parseQuery(
                 Map.of("prefix", List.of("007"), "limit", List.of("5"), "allow_unknown_tags", List.of("true")), FIELDS);
