@@ -19,6 +19,9 @@ final class TargetSelector {
      */
     private static final int MAX_PREFERRED_SHARED_RANGES = 4;
 
+    /** Beyond that limit a node is avoided a little; equal loads would otherwise keep choosing the same triples. */
+    private static final double CROWDED_PEER_PENALTY_RANGES = 0.3;
+
     private TargetSelector() {}
 
     /** Returns null if no node qualifies, or if all nodes of the best zones are busy with other moves. */
@@ -42,8 +45,7 @@ final class TargetSelector {
             }
             double score = getLoad(model, node);
             if (peers.contains(node)) {
-                score -=
-                        countPreferredPeers(node, otherVoters) * PEER_BONUS_RANGES * range.bytes / model.getMeanBytes();
+                score -= getPeerBonus(node, otherVoters) * range.bytes / model.getMeanBytes();
             }
             if (best == null || score < bestScore) {
                 best = node;
@@ -58,12 +60,16 @@ final class TargetSelector {
         return node.bytes / model.getMeanBytes() + node.writeRate / model.getReferenceWriteRate();
     }
 
-    private static int countPreferredPeers(NodeModel node, List<NodeModel> otherVoters) {
-        int peerCount = 0;
+    private static double getPeerBonus(NodeModel node, List<NodeModel> otherVoters) {
+        double bonusRanges = 0;
         for (NodeModel voter : otherVoters) {
             int sharedCount = node.countSharedRanges(voter);
-            peerCount += sharedCount > 0 && sharedCount < MAX_PREFERRED_SHARED_RANGES ? 1 : 0;
+            if (sharedCount >= MAX_PREFERRED_SHARED_RANGES) {
+                bonusRanges -= CROWDED_PEER_PENALTY_RANGES;
+            } else if (sharedCount > 0) {
+                bonusRanges += PEER_BONUS_RANGES;
+            }
         }
-        return peerCount;
+        return bonusRanges;
     }
 }
