@@ -21,7 +21,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,13 +33,12 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures each way into and out of a nine-node cluster with the data of the {@code local} profile, and checks the counts.
- * Not part of the test suite; run it with {@code mvn -pl testkit -am test -Dtest=IngestBenchmark}. It needs 30 GB of
+ * Not part of the test suite; run it with {@code mvn -pl testkit -am test -Dtest=IngestBenchmark}. It needs 60 GB of
  * disk; {@code -Dusers=N} scales the data down.
  */
 class IngestBenchmark {
@@ -59,37 +57,50 @@ class IngestBenchmark {
     private Path directory;
 
     @Test
-    void measureIngest() throws Exception {
-        List<byte[]> bundles = IntStream.range(0, data.getDataset().getChunkCount() / CHUNKS_PER_BUNDLE)
-                .parallel()
-                .mapToObj(this::generateBundle)
-                .toList();
+    void measureImports() throws Exception {
         try (LocalCluster cluster = startCluster("source", 9);
                 OrthantClient client = connect(cluster)) {
-            long pairCount = measureRate("first load of bundles", () -> importInParallel(client, bundles));
-            assertThat(sumTagCounts(client, Dataset.TAG_PREFIX)).isEqualTo(pairCount);
-            System.out.println(
-                    "ranges after the first load: " + client.getRanges().size());
+            measureFirstLoad(client);
             for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
                 measureRoaringImport(client, "roaring" + repetition);
                 measureCsvImport(client, repetition);
             }
-            try (KafkaBroker broker = new KafkaBroker(directory)) {
-                for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
-                    measureKafkaIngest(broker, cluster, client, repetition);
-                }
-            }
-            measureRate("backup", () -> runBackupOperation(client, "backup"));
         }
-        try (Stream<Path> files = Files.walk(directory.resolve("source"))) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                Files.delete(file);
+    }
+
+    @Test
+    void measureKafka() throws Exception {
+        try (LocalCluster cluster = startCluster("source", 9);
+                OrthantClient client = connect(cluster);
+                KafkaBroker broker = new KafkaBroker(directory)) {
+            measureFirstLoad(client);
+            for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
+                measureKafkaIngest(broker, cluster, client, repetition);
             }
+        }
+    }
+
+    @Test
+    void measureBackup() throws Exception {
+        try (LocalCluster cluster = startCluster("source", 9);
+                OrthantClient client = connect(cluster)) {
+            measureFirstLoad(client);
+            measureRate("backup", () -> runBackupOperation(client, "backup"));
         }
         try (LocalCluster cluster = startCluster("target", 5);
                 OrthantClient client = connect(cluster)) {
             measureRate("restore into 5 nodes", () -> runBackupOperation(client, "restore"));
         }
+    }
+
+    private void measureFirstLoad(OrthantClient client) throws Exception {
+        List<byte[]> bundles = IntStream.range(0, data.getDataset().getChunkCount() / CHUNKS_PER_BUNDLE)
+                .parallel()
+                .mapToObj(this::generateBundle)
+                .toList();
+        long pairCount = measureRate("first load of bundles", () -> importInParallel(client, bundles));
+        assertThat(sumTagCounts(client, Dataset.TAG_PREFIX)).isEqualTo(pairCount);
+        System.out.println("ranges after the first load: " + client.getRanges().size());
     }
 
     private static Dataset createDataset() {

@@ -56,7 +56,8 @@ final class RelaySelector {
     @Nullable
     String selectRelay(int spanIndex) {
         List<NodeInfo> nodes = view.getNodes();
-        int firstIndex = spanIndex * nodes.size() / getMaxSpanCount(nodes.size());
+        // The middle of each stride, because the first node is usually the controller and a read aggregator too.
+        int firstIndex = (2 * spanIndex + 1) * nodes.size() / (2 * getMaxSpanCount(nodes.size()));
         for (int offset = 0; offset < CANDIDATE_COUNT; offset++) {
             NodeInfo node = nodes.get((firstIndex + offset) % nodes.size());
             if (node.state().isRunning()) {
