@@ -4,10 +4,10 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
-import io.orthant.server.placement.PlacementMessages.DirectoryReply;
 import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.ReportReply;
 import io.orthant.server.placement.policy.ImportGrid;
 import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.replica.LocalReplica;
@@ -137,7 +137,10 @@ final class Controller {
                 : directory.createPartialDelta(
                         RangeDescriptor.SYSTEM_INTERVAL, report.request().metadataVersion());
         directoryEntryBudget -= delta.members().size() + delta.routes().size();
-        transport.send(nodeId, Lane.INTERACTIVE, new DirectoryReply(delta, true));
+        transport.send(
+                nodeId,
+                Lane.INTERACTIVE,
+                new ReportReply(delta, directory.getNodes().size()));
     }
 
     void handleCommand(String originNodeId, AdminRequest request) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,17 @@ final class Directory {
 
     boolean isRemoved(String nodeId) {
         return MetadataKeys.isRemovedValue(metadata.values().get(MetadataKeys.getNodeKey(nodeId)));
+    }
+
+    /** Returns this node's record; if its address has changed, one that outranks all of that controller's term. */
+    MemberRecord refreshOwnRecord() {
+        MemberRecord known = Objects.requireNonNull(findMember(self.nodeId()));
+        if (known.node().address().equals(self.address())) {
+            return known;
+        }
+        MemberRecord renewed = new MemberRecord(self, ((known.version() >> Integer.SIZE) + 1) << Integer.SIZE);
+        mergeMembers(List.of(renewed));
+        return renewed;
     }
 
     /** Returns the changes that the sender of {@code request} has not received from this process. */

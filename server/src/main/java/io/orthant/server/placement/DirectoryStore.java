@@ -1,5 +1,6 @@
 package io.orthant.server.placement;
 
+import io.orthant.server.codec.MalformedRecordException;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.runtime.Environment;
@@ -19,6 +20,9 @@ final class DirectoryStore {
     /** Whose data directory this is. Written once. */
     public record Identity(long clusterId, String nodeId) {}
 
+    /** Repeats the identity, so that one damaged file cannot leave a node's replicas without their cluster. */
+    public record StoredDirectory(Identity identity, DirectoryDelta content) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryStore.class);
     private static final String IDENTITY_FILE = "cluster-identity";
     private static final String DIRECTORY_FILE = "cluster-directory";
@@ -27,13 +31,14 @@ final class DirectoryStore {
     private static final int FORMAT_VERSION = 1;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final RecordCodec CODEC = new RecordCodec(List.of(Identity.class, DirectoryDelta.class));
+    private static final RecordCodec CODEC = new RecordCodec(List.of(Identity.class, StoredDirectory.class));
 
     /** Routes change often and are learned again within a round trip, so they are saved rarely. */
     private static final long ROUTE_SAVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Environment environment;
     private final Directory directory;
+    private long clusterId;
     private long savedSequence;
     private long savedMembershipVersion;
     private long savedAtNanos;
@@ -46,28 +51,32 @@ final class DirectoryStore {
 
     /** Loads the directory and returns the cluster ID, or 0 if this node has to join. Blocks; only for the start. */
     long load() {
-        if (!(readRecord(IDENTITY_FILE) instanceof Identity identity)) {
+        StoredDirectory stored = readRecord(DIRECTORY_FILE) instanceof StoredDirectory value ? value : null;
+        Identity identity =
+                readRecord(IDENTITY_FILE) instanceof Identity value ? value : stored == null ? null : stored.identity();
+        if (identity == null) {
             return 0;
         }
         if (!identity.nodeId().equals(environment.nodeId())) {
             throw new IllegalStateException(
                     "the data directory belongs to node " + identity.nodeId() + ", not to " + environment.nodeId());
         }
-        if (readRecord(DIRECTORY_FILE) instanceof DirectoryDelta delta) {
-            directory.mergeDelta(delta);
+        if (stored != null) {
+            directory.mergeDelta(stored.content());
         }
         markSaved();
-        return identity.clusterId();
+        clusterId = identity.clusterId();
+        return clusterId;
     }
 
     /** Saves the directory and then the cluster ID. */
-    void saveIdentity(long clusterId, Runnable onDurable) {
-        DirectoryDelta delta = directory.createFullDelta();
-        markSaved();
+    void saveIdentity(long newClusterId, Runnable onDurable) {
+        clusterId = newClusterId;
+        StoredDirectory stored = captureDirectory();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
             try {
-                writeRecord(DIRECTORY_FILE, delta);
-                writeRecord(IDENTITY_FILE, new Identity(clusterId, environment.nodeId()));
+                writeRecord(DIRECTORY_FILE, stored);
+                writeRecord(IDENTITY_FILE, stored.identity());
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot save the cluster ID", e);
             }
@@ -82,10 +91,9 @@ final class DirectoryStore {
             return;
         }
         isSaving = true;
-        DirectoryDelta delta = directory.createFullDelta();
-        markSaved();
+        StoredDirectory stored = captureDirectory();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
-            boolean isSaved = tryWriteDirectory(delta);
+            boolean isSaved = tryWriteDirectory(stored);
             environment.loop().execute(() -> {
                 isSaving = false;
                 savedSequence = isSaved ? savedSequence : -1;
@@ -93,14 +101,19 @@ final class DirectoryStore {
         });
     }
 
-    private boolean tryWriteDirectory(DirectoryDelta delta) {
+    private boolean tryWriteDirectory(StoredDirectory stored) {
         try {
-            writeRecord(DIRECTORY_FILE, delta);
+            writeRecord(DIRECTORY_FILE, stored);
             return true;
         } catch (IOException e) {
             LOGGER.warn("Cannot save {}; will retry: {}", DIRECTORY_FILE, e.toString());
             return false;
         }
+    }
+
+    private StoredDirectory captureDirectory() {
+        markSaved();
+        return new StoredDirectory(new Identity(clusterId, environment.nodeId()), directory.createFullDelta());
     }
 
     private void markSaved() {
@@ -136,7 +149,12 @@ final class DirectoryStore {
             LOGGER.warn("Ignoring {}: it is damaged, or not of format version {}", name, FORMAT_VERSION);
             return null;
         }
-        return CODEC.decode(content);
+        try {
+            return CODEC.decode(content);
+        } catch (MalformedRecordException e) {
+            LOGGER.warn("Ignoring {}: {}", name, e.getMessage());
+            return null;
+        }
     }
 
     private static int computeChecksum(ByteBuffer bytes) {

@@ -3,10 +3,12 @@ package io.orthant.server.placement;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.server.placement.PlacementMessages.Cursor;
+import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.placement.PlacementMessages.DirectoryReply;
 import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.ReportReply;
 import io.orthant.server.placement.PlacementMessages.RouteRequest;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
@@ -39,6 +41,9 @@ final class DirectorySync {
     /** A new peer sends its whole directory, so a peer that answers is kept for this many pulls. */
     private static final int PULLS_PER_PEER = 10;
 
+    /** Long enough for the controller, if there is one, to stop a duplicate of a running node first. */
+    private static final int PERIODS_PER_SEED_EXCHANGE = 10;
+
     private static final long REFRESH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A refresh of more routes than this is rate-limited in proportion. */
@@ -54,7 +59,8 @@ final class DirectorySync {
     private @Nullable String peerNodeId;
     private int remainingPeerPulls;
     private boolean hasPeerAnswered;
-    private int unansweredPeriodCount;
+    private long unansweredPeriodCount;
+    private int controllerNodeCount;
     private int reportedRangeCount;
     private boolean isReportScheduled;
     private @Nullable IdInterval pendingRefresh;
@@ -78,11 +84,12 @@ final class DirectorySync {
     }
 
     void start() {
-        transport.register(DirectoryReply.class, this::handleReply);
+        transport.register(DirectoryReply.class, this::handlePeerReply);
+        transport.register(ReportReply.class, (sender, reply) -> handleControllerReply(reply));
         transport.register(
                 DirectoryRequest.class,
-                (sender, request) -> transport.send(
-                        sender, Lane.INTERACTIVE, new DirectoryReply(directory.createDelta(request), false)));
+                (sender, request) ->
+                        transport.send(sender, Lane.INTERACTIVE, new DirectoryReply(directory.createDelta(request))));
         transport.register(RouteRequest.class, (sender, request) -> sendRoutes(sender, request.interval()));
         environment.loop().execute(this::runPeriod);
     }
@@ -111,9 +118,7 @@ final class DirectorySync {
     /** Sends the routes of the system range and of {@code interval}. */
     void sendRoutes(String nodeId, IdInterval interval) {
         transport.send(
-                nodeId,
-                Lane.INTERACTIVE,
-                new DirectoryReply(directory.createPartialDelta(interval, Long.MAX_VALUE), false));
+                nodeId, Lane.INTERACTIVE, new DirectoryReply(directory.createPartialDelta(interval, Long.MAX_VALUE)));
     }
 
     void scheduleReport() {
@@ -139,17 +144,20 @@ final class DirectorySync {
     }
 
     private void runPeriod() {
-        int nodeCount = directory.getNodes().size();
-        long periodNanos = directory.isFounded()
+        int nodeCount = Math.max(controllerNodeCount, directory.getNodes().size());
+        long periodNanos = directory.isFounded() || unansweredPeriodCount > 0
                 ? getReportPeriodNanos(nodeCount)
                 : Math.max(MIN_FOUNDING_PERIOD_NANOS, nodeCount * PERIOD_NANOS_PER_NODE);
         // The jitter keeps nodes that started together from reporting together.
         environment.loop().schedule(environment.random().nextLong(periodNanos * 9 / 10, periodNanos), this::runPeriod);
         if (membership.hasJoined()) {
-            unansweredPeriodCount = Math.min(unansweredPeriodCount + 1, Short.MAX_VALUE);
+            unansweredPeriodCount++;
             sendReport();
             if (!isControllerReachable()) {
                 pullFromPeer();
+            }
+            if (unansweredPeriodCount % PERIODS_PER_SEED_EXCHANGE == 0) {
+                exchangeWithSeeds();
             }
         }
     }
@@ -168,6 +176,18 @@ final class DirectorySync {
         }
     }
 
+    /** If many nodes have restarted at new addresses, the seeds are the only way for them to find each other. */
+    private void exchangeWithSeeds() {
+        DirectoryDelta ownRecord =
+                new DirectoryDelta(Cursor.NONE, List.of(directory.refreshOwnRecord()), List.of(), null);
+        for (String address : membership.selectSeeds()) {
+            transport.sendToAddress(address, new DirectoryReply(ownRecord));
+            transport.sendToAddress(
+                    address,
+                    new DirectoryRequest(Cursor.NONE, directory.getMetadata().version()));
+        }
+    }
+
     private void pullFromPeer() {
         if (peerNodeId == null || !hasPeerAnswered || remainingPeerPulls == 0) {
             peerNodeId = pickRandom(directory.getNodes()).nodeId();
@@ -181,15 +201,20 @@ final class DirectorySync {
                 new DirectoryRequest(peerCursor, directory.getMetadata().version()));
     }
 
-    private void handleReply(String senderNodeId, DirectoryReply reply) {
+    private void handleControllerReply(ReportReply reply) {
+        directory.mergeDelta(reply.delta());
+        unansweredPeriodCount = 0;
+        controllerNodeCount = reply.nodeCount();
+        if (!reply.delta().cursor().equals(Cursor.NONE)) {
+            controllerCursor = reply.delta().cursor();
+        }
+    }
+
+    private void handlePeerReply(String senderNodeId, DirectoryReply reply) {
         Route previous = directory.getRoutes().findSystemRoute();
         directory.mergeDelta(reply.delta());
         Cursor cursor = reply.delta().cursor();
-        if (reply.isFromController()) {
-            unansweredPeriodCount = 0;
-            controllerCursor = cursor.equals(Cursor.NONE) ? controllerCursor : cursor;
-            return;
-        }
+
         if (senderNodeId.equals(peerNodeId) && !cursor.equals(Cursor.NONE)) {
             hasPeerAnswered = true;
             peerCursor = cursor;

@@ -11,6 +11,7 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,7 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
-    private static final long JOIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The period grows, so that a local cluster starts quickly and 1,000 waiting nodes do not saturate their seeds. */
+    private static final long MIN_JOIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long MAX_JOIN_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The first member to answer suffices, so a long seed list is tried a few at a time. */
     private static final int SEEDS_PER_ATTEMPT = 3;
@@ -50,6 +55,7 @@ final class Membership {
     private boolean isSavingIdentity;
     private boolean hasJoinedEmpty;
     private int nextSeedIndex;
+    private long joinPeriodNanos = MIN_JOIN_PERIOD_NANOS;
     private @Nullable SeedCheck seedCheck;
     private @Nullable Long firstConflictNanos;
 
@@ -118,6 +124,16 @@ final class Membership {
                 new Invitation(nodeId, directory.getSelf().address()));
     }
 
+    /** Returns the next few seeds in turn. */
+    List<String> selectSeeds() {
+        List<String> selected = new ArrayList<>();
+        while (selected.size() < Math.min(SEEDS_PER_ATTEMPT, seedAddresses.size())) {
+            nextSeedIndex = (nextSeedIndex + 1) % seedAddresses.size();
+            selected.add(seedAddresses.get(nextSeedIndex));
+        }
+        return selected;
+    }
+
     private boolean knowsSystemRange() {
         return directory.getRoutes().findSystemRoute() != null;
     }
@@ -128,9 +144,7 @@ final class Membership {
             return;
         }
         boolean isMember = hasJoined() && knowsSystemRange();
-        for (int i = 0; i < Math.min(SEEDS_PER_ATTEMPT, seedAddresses.size()); i++) {
-            nextSeedIndex = (nextSeedIndex + 1) % seedAddresses.size();
-            String address = seedAddresses.get(nextSeedIndex);
+        for (String address : selectSeeds()) {
             if (!isMember) {
                 requestJoin(address);
             } else if (directory.getNodes().stream()
@@ -140,7 +154,8 @@ final class Membership {
                         address, new Invitation(null, directory.getSelf().address()));
             }
         }
-        environment.loop().schedule(JOIN_PERIOD_NANOS, this::contactSeeds);
+        joinPeriodNanos = Math.min(joinPeriodNanos * 11 / 10, MAX_JOIN_PERIOD_NANOS);
+        environment.loop().schedule(joinPeriodNanos, this::contactSeeds);
     }
 
     private void requestJoin(String address) {
@@ -241,7 +256,7 @@ final class Membership {
             }
         } else {
             check.silentSeeds.forEach(this::requestJoin);
-            environment.loop().schedule(JOIN_PERIOD_NANOS / 2, () -> {
+            environment.loop().schedule(MIN_JOIN_PERIOD_NANOS, () -> {
                 if (seedCheck != null && seedCheck.result == check.result) {
                     advanceSeedCheck(seedCheck);
                 }

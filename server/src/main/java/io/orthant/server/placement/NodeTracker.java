@@ -191,7 +191,11 @@ final class NodeTracker {
 
     private void publishNodes(List<NodeInfo> nodes) {
         List<MemberRecord> records = new ArrayList<>();
-        nodes.forEach(node -> records.add(new MemberRecord(node, ++lastMemberVersion)));
+        for (NodeInfo node : nodes) {
+            MemberRecord known = directory.findMember(node.nodeId());
+            // A node that has changed its address may have given its own record a higher version.
+            records.add(new MemberRecord(node, Math.max(++lastMemberVersion, known == null ? 0 : known.version() + 1)));
+        }
         directory.mergeMembers(records);
     }
 }

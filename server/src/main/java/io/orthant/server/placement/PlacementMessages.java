@@ -19,6 +19,7 @@ public final class PlacementMessages {
             DirectoryRequest.class,
             RouteRequest.class,
             DirectoryReply.class,
+            ReportReply.class,
             MoveDirective.class,
             SplitDirective.class,
             FindSplitDirective.class,
@@ -87,7 +88,10 @@ public final class PlacementMessages {
 
     public record RouteRequest(IdInterval interval) {}
 
-    public record DirectoryReply(DirectoryDelta delta, boolean isFromController) {}
+    public record DirectoryReply(DirectoryDelta delta) {}
+
+    /** The controller's answer to a report. {@code nodeCount} sets the report period, also while the delta is withheld. */
+    public record ReportReply(DirectoryDelta delta, int nodeCount) {}
 
     /**
      * Tells a leader which voters and leader its range should have. Like every directive, it holds only for the range's

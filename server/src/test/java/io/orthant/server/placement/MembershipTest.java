@@ -119,6 +119,21 @@ class MembershipTest {
     }
 
     @Test
+    void singleNodeSurvivesDamageToEitherOfItsPlacementFiles() {
+        for (String fileName : List.of("cluster-identity", "cluster-directory")) {
+            PlacementCluster cluster = PlacementCluster.found(7, 1, 0);
+            cluster.await(cluster.addUsers("a", new long[] {1}));
+
+            cluster.killNode("n0");
+            cluster.getNode("n0").machine().getDisk().flipBit(fileName);
+            cluster.restartNode("n0");
+
+            cluster.waitUntil(() -> cluster.getView("n0").isReady());
+            assertThat(cluster.countUsers()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void wholeClusterRestartsAfterAPowerLoss() {
         PlacementCluster cluster = PlacementCluster.found(6, 5, 0);
         cluster.splitIntoRanges(4);

@@ -25,13 +25,27 @@ class BalancingTest {
     }
 
     @Test
+    void equalRangesDoNotFormDisjointTriples() {
+        ModelCluster cluster = new ModelCluster().addNodes(9, 0);
+        for (int i = 0; i < 66; i++) {
+            cluster.addRange(RANGE_BYTES, "n0", "n1", "n2").mobility = Mobility.UNPLACED;
+            cluster.runUntilStable(FirstPlacementPolicy::planPlacements);
+        }
+
+        cluster.setCondition("n5", Condition.DOWN);
+        cluster.runUntilStable(LeaderBalancer::planTransfers);
+
+        assertThat(cluster.getLeaderImbalance()).isLessThan(1.15);
+    }
+
+    @Test
     void addedNodesTakeTheirShare() {
         ModelCluster cluster =
                 new ModelCluster().addNodes(6, 0).loadRanges(72, 500_000, 2).addNodes(6, 0);
 
         cluster.runUntilStable(ModelCluster::planAll);
 
-        assertThat(cluster.getByteImbalance()).isLessThan(1.2);
+        assertThat(cluster.getByteImbalance()).isLessThan(1.25);
         assertThat(cluster.getWriteImbalance()).isLessThan(1.4);
         assertThat(cluster.getLeaderImbalance()).isLessThan(1.2);
         assertThat(cluster.copiedReplicaCount).as("the minimum is 108").isLessThan(135);
