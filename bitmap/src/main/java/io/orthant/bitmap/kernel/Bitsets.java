@@ -101,18 +101,16 @@ public final class Bitsets {
 
     /** Returns 1 if the bit of {@code value} is set, otherwise 0. */
     public static int getBit(long bitset, int value) {
-        return Memory.getInt(locateInt(bitset, value)) >>> value & 1;
+        return Memory.getInt(bitset, value >>> 5) >>> value & 1;
     }
 
     public static void setBit(long bitset, int value) {
-        long address = locateInt(bitset, value);
-        Memory.putInt(address, Memory.getInt(address) | 1 << value);
+        Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) | 1 << value);
     }
 
     /** Overwrites the bit of {@code value} with {@code bit}, which is 0 or 1. */
     public static void putBit(long bitset, int value, int bit) {
-        long address = locateInt(bitset, value);
-        Memory.putInt(address, (Memory.getInt(address) & ~(1 << value)) | bit << value);
+        Memory.putInt(bitset, value >>> 5, (Memory.getInt(bitset, value >>> 5) & ~(1 << value)) | bit << value);
     }
 
     /** Sets the bits from {@code first} through {@code last}. */

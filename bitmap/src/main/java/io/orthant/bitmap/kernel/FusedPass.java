@@ -29,6 +29,7 @@ public final class FusedPass {
     /** All zero between passes: clearing the few set bits is cheaper than clearing a block. */
     private final Scratch masks = new Scratch();
 
+    private final BitsetLoader loader = new BitsetLoader();
     private long[] maskedAddresses = new long[1024];
     private int maskedCount;
     private long[] operands = new long[32 * OPERAND_LONGS];
@@ -49,9 +50,10 @@ public final class FusedPass {
         length += OPERAND_LONGS;
     }
 
-    /** Adds {@code bitset} without the first {@code removeCount} of {@code removes} to the current clause. */
-    public void addOperand(long bitset, char[] removes, int removeCount) {
+    /** Adds a bitset of a file, without the first {@code removeCount} of {@code removes}, to the current clause. */
+    public void addMappedOperand(long bitset, char[] removes, int removeCount) {
         addOperand(bitset);
+        loader.add(bitset);
         if (removeCount == 0) {
             return;
         }
@@ -74,6 +76,7 @@ public final class FusedPass {
 
     /** Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass. */
     public int execute(long target) {
+        loader.flush();
         int cardinality = combineOperands(operands, length, target);
         reset();
         return cardinality;
@@ -85,6 +88,7 @@ public final class FusedPass {
         }
         maskedCount = 0;
         masks.popTo(0);
+        loader.reset();
         length = 0;
     }
 

@@ -43,8 +43,22 @@ public final class Memory {
         return ADDRESS_SPACE.get(JAVA_LONG_UNALIGNED, address & ADDRESS_MASK);
     }
 
-    public static void putChar(long address, int value) {
-        ADDRESS_SPACE.set(JAVA_CHAR_UNALIGNED, address & ADDRESS_MASK, (char) value);
+    // In a loop, these forms mask the base once instead of each address.
+
+    static char getChar(long base, int index) {
+        return ADDRESS_SPACE.get(JAVA_CHAR_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Character.BYTES);
+    }
+
+    static void putChar(long base, int index, int value) {
+        ADDRESS_SPACE.set(JAVA_CHAR_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Character.BYTES, (char) value);
+    }
+
+    static int getInt(long base, int index) {
+        return ADDRESS_SPACE.get(JAVA_INT_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Integer.BYTES);
+    }
+
+    static void putInt(long base, int index, int value) {
+        ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Integer.BYTES, value);
     }
 
     public static void putInt(long address, int value) {

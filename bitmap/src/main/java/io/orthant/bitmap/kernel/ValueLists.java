@@ -11,11 +11,11 @@ public final class ValueLists {
     private ValueLists() {}
 
     public static char getValue(long values, int index) {
-        return Memory.getChar(values + (long) index * Character.BYTES);
+        return Memory.getChar(values, index);
     }
 
     public static void putValue(long values, int index, int value) {
-        Memory.putChar(values + (long) index * Character.BYTES, value);
+        Memory.putChar(values, index, value);
     }
 
     /** Writes {@code count} values to {@code target}, from its index {@code offset} on. */
@@ -49,15 +49,15 @@ public final class ValueLists {
     /** Clears at least the bit of each value; other bits become undefined. */
     public static void clearBits(long bitset, long values, int count) {
         for (int index = 0; index < count; index++) {
-            Memory.putInt(Bitsets.locateInt(bitset, getValue(values, index)), 0);
+            Memory.putInt(bitset, getValue(values, index) >>> 5, 0);
         }
     }
 
     /** Adds {@code source} to {@code target} at least at each value. */
     public static void gather(long target, long source, long values, int count) {
         for (int index = 0; index < count; index++) {
-            long offset = Bitsets.locateInt(0, getValue(values, index));
-            Memory.putInt(target + offset, Memory.getInt(target + offset) | Memory.getInt(source + offset));
+            int word = getValue(values, index) >>> 5;
+            Memory.putInt(target, word, Memory.getInt(target, word) | Memory.getInt(source, word));
         }
     }
 

@@ -169,7 +169,7 @@ public final class TagCursor {
             saveBits(adds);
             applyEdits(adds);
         }
-        pass.addOperand(locatePayload(0), removes, removeCount);
+        pass.addMappedOperand(locatePayload(0), removes, removeCount);
     }
 
     /** Adds the chunk's members to {@code bitset}. */
