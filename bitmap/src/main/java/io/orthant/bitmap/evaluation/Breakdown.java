@@ -22,7 +22,7 @@ final class Breakdown {
     Breakdown(Audience audience, Workspace workspace) {
         this.audience = audience;
         scratch = workspace.scratch;
-        cursor = workspace.acquireCursor();
+        cursor = workspace.acquireLeaf().cursor;
     }
 
     /** Returns an estimate of the nanoseconds spent so far. */

@@ -200,6 +200,9 @@ public final class Evaluator {
     }
 
     private ChunkScan[] openScans(List<Plan> plans, RangeVersion version, IdInterval interval) {
+        if (plans.size() > 1) {
+            workspace.shareLeaves();
+        }
         ChunkScan[] scans = new ChunkScan[plans.size()];
         Arrays.setAll(scans, index -> new ChunkScan(workspace, plans.get(index), version, interval));
         return scans;

@@ -18,9 +18,6 @@ final class IntersectionNode implements Node {
     /** A lone union is counted faster in a bitset, unless it is this small. */
     private static final int MAX_LONE_CANDIDATES = Integer.getInteger("tune.lone", 24);
 
-    /** Bounds the masks that a pass needs; further bitsets are added one by one. */
-    private static final int MAX_STREAMS = Integer.getInteger("tune.streams", 48);
-
     private static final boolean PREFETCH = !Boolean.getBoolean("tune.noprefetch");
 
     private final Workspace workspace;
@@ -34,18 +31,27 @@ final class IntersectionNode implements Node {
     /** The indexes of the unions, smallest first. */
     private final int[] order;
 
+    // Per clause, the concatenation of its tags' lists.
+    private final long[] valueLists;
+    private final int[] valueCounts;
+
+    private long chunkIndex;
+
     IntersectionNode(Workspace workspace, Operands[] clauses) {
         this.workspace = workspace;
         this.clauses = clauses;
         scratch = workspace.scratch;
         unionCount = clauses.length - 1;
         bitsets = new long[clauses.length];
+        valueLists = new long[clauses.length];
+        valueCounts = new int[clauses.length];
         order = new int[unionCount];
         Arrays.setAll(order, index -> index);
     }
 
     @Override
     public boolean load(long chunkIndex) {
+        this.chunkIndex = chunkIndex;
         // An insertion sort from the previous chunk's order, which rarely changes.
         for (int position = 0; position < unionCount; position++) {
             int clause = order[position];
@@ -89,7 +95,8 @@ final class IntersectionNode implements Node {
         Operands smallest = clauses[order[0]];
         int count = 0;
         for (int index = 0; index < smallest.loadedTagCount; index++) {
-            count = smallest.getLoadedTag(index).appendValues(candidates, count);
+            TagCursor tag = smallest.getLoadedTag(index);
+            count = tag.isConcatenation() ? tag.appendLists(candidates, count) : tag.appendValues(candidates, count);
         }
         for (int position = 1; position < unionCount && count > 0; position++) {
             addCandidates(clauses[order[position]], members, candidates, count);
@@ -99,7 +106,7 @@ final class IntersectionNode implements Node {
             addCandidates(clauses[unionCount], members, candidates, count);
             count = ValueLists.retain(candidates, count, members, 0);
         }
-        if (smallest.loadedTagCount > 1) {
+        if (count > 1) {
             ValueLists.scatter(members, candidates, count);
             count = ValueLists.retainOnce(candidates, count, members);
         }
@@ -113,47 +120,81 @@ final class IntersectionNode implements Node {
     /** Makes {@code members} equal to the union of {@code clause} at each candidate. */
     private void addCandidates(Operands clause, long members, long candidates, int count) {
         ValueLists.clearBits(members, candidates, count);
+        long values = scratch.push();
+        int valueCount = 0;
         for (int index = 0; index < clause.loadedTagCount; index++) {
-            clause.getLoadedTag(index).addCandidatesTo(members, candidates, count);
+            TagCursor tag = clause.getLoadedTag(index);
+            if (tag.getMaxCardinality() <= count * TagCursor.SEARCH_RATIO && canAppend(tag, valueCount)) {
+                valueCount = tag.appendLists(values, valueCount);
+            } else {
+                tag.addCandidatesTo(members, candidates, count);
+            }
         }
+        ValueLists.scatter(members, values, valueCount);
+        scratch.pop();
         clause.addNodesTo(members, scratch);
     }
 
+    /** Works in phases over all clauses, so that the cache misses of one phase overlap. */
     private int combineBitsets(long target) {
         // Nested nodes use the same pass, so they run before it has operands.
         for (int index = 0; index < clauses.length; index++) {
-            Operands clause = clauses[index];
             bitsets[index] = 0;
-            if (clause.loadedNodeCount > 0) {
-                clause.addNodesTo(provideBitset(index), scratch);
-            }
-            for (int tag = 0; PREFETCH && tag < Math.min(clause.loadedTagCount, MAX_STREAMS); tag++) {
-                workspace.prefetchSink += clause.getLoadedTag(tag).prefetch();
+            if (clauses[index].loadedNodeCount > 0) {
+                clauses[index].addNodesTo(provideBitset(index), scratch);
             }
         }
         for (int index = 0; index < clauses.length; index++) {
             if (clauses[index].maxCardinality > 0) {
-                addClause(index);
+                collectOperands(index);
             }
         }
+        for (int index = 0; index < clauses.length; index++) {
+            if (clauses[index].maxCardinality > 0) {
+                scatterLists(index);
+            }
+        }
+        workspace.finishCopies();
         return workspace.pass.execute(target);
     }
 
-    private void addClause(int clauseIndex) {
+    /** Adds a clause to the pass. Leaves in it only the tags that are neither copied nor concatenated. */
+    private void collectOperands(int clauseIndex) {
         Operands clause = clauses[clauseIndex];
-        FusedPass pass = workspace.pass;
+        long values = scratch.push();
+        int valueCount = 0;
+        int remainingCount = 0;
         for (int index = 0; index < clause.loadedTagCount; index++) {
-            TagCursor tag = clause.getLoadedTag(index);
-            if (tag.isStreamable() && pass.getOperandCount() < MAX_STREAMS) {
-                tag.addToPass(pass, tag.hasEdits() ? provideBitset(clauseIndex) : 0);
+            Leaf leaf = clause.getLoadedLeaf(index);
+            if (canAppend(leaf.cursor, valueCount)) {
+                valueCount = leaf.cursor.appendLists(values, valueCount);
+            } else if (leaf.cursor.isBitset() && workspace.beginCopy(leaf, chunkIndex)) {
+                workspace.pass.addOperand(leaf.block);
             } else {
-                tag.addTo(provideBitset(clauseIndex));
+                workspace.prefetchSink += PREFETCH ? leaf.cursor.prefetch() : 0;
+                clause.loadedTags[remainingCount++] = clause.loadedTags[index];
             }
         }
-        if (bitsets[clauseIndex] != 0) {
-            pass.addOperand(bitsets[clauseIndex]);
+        clause.loadedTagCount = remainingCount;
+        valueLists[clauseIndex] = values;
+        valueCounts[clauseIndex] = valueCount;
+        if (valueCount > 0 || remainingCount > 0 || bitsets[clauseIndex] != 0) {
+            workspace.pass.addOperand(provideBitset(clauseIndex));
         }
-        pass.endClause(clauseIndex == unionCount);
+        workspace.pass.endClause(clauseIndex == unionCount);
+    }
+
+    private void scatterLists(int clauseIndex) {
+        Operands clause = clauses[clauseIndex];
+        ValueLists.scatter(bitsets[clauseIndex], valueLists[clauseIndex], valueCounts[clauseIndex]);
+        for (int index = 0; index < clause.loadedTagCount; index++) {
+            clause.getLoadedTag(index).addTo(bitsets[clauseIndex]);
+        }
+    }
+
+    /** One long loop over the concatenated lists of a clause mispredicts its end once, not once per list. */
+    private static boolean canAppend(TagCursor tag, int valueCount) {
+        return tag.isConcatenation() && valueCount + tag.getMaxCardinality() <= ValueLists.MAX_COUNT;
     }
 
     private long provideBitset(int clauseIndex) {

@@ -6,7 +6,7 @@ import io.orthant.bitmap.storage.TagCursor;
 
 /** The bound operands of a union or a counter. */
 final class Operands {
-    final TagCursor[] tags;
+    final Leaf[] tags;
     final Node[] nodes;
 
     /** After {@link #load}: the indexes of the tags that may have members in the chunk. */
@@ -20,7 +20,7 @@ final class Operands {
     /** After {@link #load}: an upper bound of the union's cardinality, {@link Bitsets#BITS} unless all are lists. */
     int maxCardinality;
 
-    Operands(TagCursor[] tags, Node[] nodes) {
+    Operands(Leaf[] tags, Node[] nodes) {
         this.tags = tags;
         this.nodes = nodes;
         loadedTags = new int[tags.length];
@@ -32,7 +32,7 @@ final class Operands {
         long bound = 0;
         int count = 0;
         for (int index = 0; index < tags.length; index++) {
-            int cardinality = tags[index].load(chunkIndex);
+            int cardinality = tags[index].cursor.load(chunkIndex);
             loadedTags[count] = index;
             count += -cardinality >>> 31;
             bound += cardinality;
@@ -47,8 +47,12 @@ final class Operands {
         return maxCardinality;
     }
 
-    TagCursor getLoadedTag(int index) {
+    Leaf getLoadedLeaf(int index) {
         return tags[loadedTags[index]];
+    }
+
+    TagCursor getLoadedTag(int index) {
+        return getLoadedLeaf(index).cursor;
     }
 
     /** Adds the results of the loaded nodes to {@code bitset}. */
@@ -66,7 +70,7 @@ final class Operands {
     long findNextChunk(long from) {
         long next = TagCursor.NO_CHUNK;
         for (int index = 0; index < tags.length && next > from; index++) {
-            next = Math.min(next, tags[index].findNextChunk(from));
+            next = Math.min(next, tags[index].cursor.findNextChunk(from));
         }
         for (int index = 0; index < nodes.length && next > from; index++) {
             next = Math.min(next, nodes[index].findNextChunk(from));

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.kernel.BitsetCopier;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -7,7 +8,10 @@ import io.orthant.bitmap.storage.TagCursor;
 import io.orthant.bitmap.storage.TagKey;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory and cursors that one thread reuses for all evaluations. Closing it ends an evaluation; until then its
@@ -15,7 +19,10 @@ import java.util.List;
  */
 final class Workspace implements AutoCloseable {
     /** Enough for a shared pass of typical queries; a wide pattern allocates the rest. */
-    private static final int MAX_POOLED_CURSORS = 1024;
+    private static final int MAX_POOLED_LEAVES = 1024;
+
+    /** 2 MiB; further bitsets are added to their clause one by one. */
+    private static final int MAX_LEAF_BLOCKS = 256;
 
     private static final Node[] NO_NODES = {};
 
@@ -24,32 +31,79 @@ final class Workspace implements AutoCloseable {
     /** Receives the results of prefetching loads, so that the JIT keeps them. */
     int prefetchSink;
 
-    private final List<TagCursor> cursors = new ArrayList<>();
-    private int usedCursorCount;
+    private final Scratch leafBlocks = new Scratch();
+    private final BitsetCopier copier = new BitsetCopier();
+    private final Leaf[] unfinishedCopies = new Leaf[MAX_LEAF_BLOCKS];
+    private int unfinishedCount;
+
+    private final List<Leaf> leaves = new ArrayList<>();
+    private int usedLeafCount;
+    /** Null unless several plans are bound. */
+    private @Nullable Map<TagKey, Leaf> sharedLeaves;
+
+    /** Makes the plans that are bound from now on share their leaves. They must all be bound to the same version. */
+    void shareLeaves() {
+        sharedLeaves = new HashMap<>();
+    }
 
     /** Opens cursors for the tags of {@code plan}. */
     Node bind(Plan plan, RangeVersion version) {
-        prefetchSink += Boolean.getBoolean("tune.nolookup") ? 0 : version.prefetch(plan.keys);
+        prefetchSink += LOOKUP ? version.prefetch(plan.keys) : 0;
         return bindIntersection(plan.root, version);
     }
 
-    TagCursor acquireCursor() {
-        if (usedCursorCount == cursors.size()) {
-            cursors.add(new TagCursor(scratch));
+    private static final boolean LOOKUP = !Boolean.getBoolean("tune.nolookup");
+    private static final boolean PREFETCH = !Boolean.getBoolean("tune.noprefetch");
+
+    Leaf acquireLeaf() {
+        if (usedLeafCount == leaves.size()) {
+            leaves.add(new Leaf(new TagCursor(scratch)));
         }
-        return cursors.get(usedCursorCount++);
+        Leaf leaf = leaves.get(usedLeafCount++);
+        leaf.block = 0;
+        leaf.copiedChunk = -1;
+        return leaf;
+    }
+
+    /** Makes the leaf's block hold its loaded chunk after {@link #finishCopies}; returns false if no block is left. */
+    boolean beginCopy(Leaf leaf, long chunkIndex) {
+        if (leaf.block == 0) {
+            if (leafBlocks.getDepth() == MAX_LEAF_BLOCKS) {
+                return false;
+            }
+            leaf.block = leafBlocks.push();
+        }
+        if (leaf.copiedChunk != chunkIndex) {
+            leaf.copiedChunk = chunkIndex;
+            leaf.cursor.beginCopy(leaf.block, copier);
+            prefetchSink += PREFETCH ? leaf.cursor.prefetch() : 0;
+            unfinishedCopies[unfinishedCount++] = leaf;
+        }
+        return true;
+    }
+
+    void finishCopies() {
+        copier.flush();
+        for (int index = 0; index < unfinishedCount; index++) {
+            unfinishedCopies[index].cursor.finishCopy(unfinishedCopies[index].block);
+        }
+        unfinishedCount = 0;
     }
 
     @Override
     public void close() {
-        for (int index = 0; index < usedCursorCount; index++) {
-            cursors.get(index).close();
+        for (int index = 0; index < usedLeafCount; index++) {
+            leaves.get(index).cursor.close();
         }
-        usedCursorCount = 0;
-        if (cursors.size() > MAX_POOLED_CURSORS) {
-            cursors.subList(MAX_POOLED_CURSORS, cursors.size()).clear();
+        usedLeafCount = 0;
+        if (leaves.size() > MAX_POOLED_LEAVES) {
+            leaves.subList(MAX_POOLED_LEAVES, leaves.size()).clear();
         }
+        sharedLeaves = null;
+        unfinishedCount = 0;
+        copier.reset();
         pass.reset();
+        leafBlocks.popTo(0);
         scratch.popTo(0);
         Reference.reachabilityFence(this);
     }
@@ -64,7 +118,7 @@ final class Workspace implements AutoCloseable {
     }
 
     private Operands bindOperands(List<Term> terms, RangeVersion version) {
-        List<TagCursor> tags = new ArrayList<>(terms.size());
+        List<Leaf> tags = new ArrayList<>(terms.size());
         List<Node> nodes = new ArrayList<>();
         for (Term term : terms) {
             switch (term) {
@@ -77,16 +131,18 @@ final class Workspace implements AutoCloseable {
                 case Term.Xor xor -> nodes.add(new CounterNode(scratch, bindOperands(xor.operands(), version), 1));
             }
         }
-        return new Operands(tags.toArray(new TagCursor[0]), nodes.toArray(NO_NODES));
+        return new Operands(tags.toArray(new Leaf[0]), nodes.toArray(NO_NODES));
     }
 
-    private void bindTag(TagKey key, RangeVersion version, List<TagCursor> tags) {
-        TagCursor cursor = acquireCursor();
-        if (cursor.open(version, key)) {
-            tags.add(cursor);
-        } else {
-            cursor.close();
-            usedCursorCount--;
+    private void bindTag(TagKey key, RangeVersion version, List<Leaf> tags) {
+        Leaf leaf = sharedLeaves == null ? null : sharedLeaves.get(key);
+        if (leaf == null) {
+            leaf = acquireLeaf();
+            leaf.cursor.open(version, key);
+            if (sharedLeaves != null) {
+                sharedLeaves.put(key, leaf);
+            }
         }
+        tags.add(leaf);
     }
 }

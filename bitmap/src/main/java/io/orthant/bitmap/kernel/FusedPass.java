@@ -21,17 +21,11 @@ public final class FusedPass {
     private static final int STEP_BYTES = 4 * VECTOR_BYTES;
 
     // An operand is three longs: its address, the address of its mask, and one of these codes.
-    private static final int OPERAND_LONGS = 3;
+    private static final int OPERAND_LONGS = 2;
     private static final long CLAUSE_CONTINUES = 1;
     private static final long CLAUSE_ENDS = 0;
     private static final long NEGATED_CLAUSE_ENDS = -1;
 
-    /** All zero between passes: clearing the few set bits is cheaper than clearing a block. */
-    private final Scratch masks = new Scratch();
-
-    private final BitsetLoader loader = new BitsetLoader();
-    private long[] maskedAddresses = new long[1024];
-    private int maskedCount;
     private long[] operands = new long[32 * OPERAND_LONGS];
     private int length;
 
@@ -45,28 +39,8 @@ public final class FusedPass {
             operands = Arrays.copyOf(operands, 2 * length);
         }
         operands[length] = bitset;
-        operands[length + 1] = Bitsets.EMPTY;
-        operands[length + 2] = CLAUSE_CONTINUES;
+        operands[length + 1] = CLAUSE_CONTINUES;
         length += OPERAND_LONGS;
-    }
-
-    /** Adds a bitset of a file, without the first {@code removeCount} of {@code removes}, to the current clause. */
-    public void addMappedOperand(long bitset, char[] removes, int removeCount) {
-        addOperand(bitset);
-        loader.add(bitset);
-        if (removeCount == 0) {
-            return;
-        }
-        if (maskedCount + removeCount > maskedAddresses.length) {
-            maskedAddresses = Arrays.copyOf(maskedAddresses, 2 * (maskedCount + removeCount));
-        }
-        long mask = masks.push();
-        operands[length - 2] = mask;
-        for (int index = 0; index < removeCount; index++) {
-            Bitsets.setBit(mask, removes[index]);
-            maskedAddresses[maskedCount + index] = Bitsets.locateInt(mask, removes[index]);
-        }
-        maskedCount += removeCount;
     }
 
     /** Ends the current clause, which must have an operand. */
@@ -76,19 +50,13 @@ public final class FusedPass {
 
     /** Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass. */
     public int execute(long target) {
-        loader.flush();
+
         int cardinality = combineOperands(operands, length, target);
         reset();
         return cardinality;
     }
 
     public void reset() {
-        for (int index = 0; index < maskedCount; index++) {
-            Memory.putInt(maskedAddresses[index], 0);
-        }
-        maskedCount = 0;
-        masks.popTo(0);
-        loader.reset();
         length = 0;
     }
 
@@ -111,24 +79,15 @@ public final class FusedPass {
                 long code;
                 do {
                     long bits = (operands[index] + offset) & ADDRESS_MASK;
-                    long mask = (operands[index + 1] + offset) & ADDRESS_MASK;
-                    code = operands[index + 2];
+                    code = operands[index + 1];
                     index += OPERAND_LONGS;
-                    union0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, mask, ORDER)
-                            .not()
-                            .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits, ORDER))
+                    union0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits, ORDER)
                             .or(union0);
-                    union1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, mask + VECTOR_BYTES, ORDER)
-                            .not()
-                            .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + VECTOR_BYTES, ORDER))
+                    union1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + VECTOR_BYTES, ORDER)
                             .or(union1);
-                    union2 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, mask + 2L * VECTOR_BYTES, ORDER)
-                            .not()
-                            .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + 2L * VECTOR_BYTES, ORDER))
+                    union2 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + 2L * VECTOR_BYTES, ORDER)
                             .or(union2);
-                    union3 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, mask + 3L * VECTOR_BYTES, ORDER)
-                            .not()
-                            .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + 3L * VECTOR_BYTES, ORDER))
+                    union3 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + 3L * VECTOR_BYTES, ORDER)
                             .or(union3);
                 } while (code == CLAUSE_CONTINUES);
                 LongVector negation = LongVector.broadcast(SPECIES, code);

@@ -1,5 +1,13 @@
 package io.orthant.bitmap.kernel;
 
+import static io.orthant.bitmap.kernel.Bitsets.SPECIES;
+import static io.orthant.bitmap.kernel.Bitsets.VECTOR_BYTES;
+import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
+import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
+import static io.orthant.bitmap.kernel.Memory.ORDER;
+
+import jdk.incubator.vector.LongVector;
+
 /**
  * Operations on lists of 16-bit values, given by address and count. A list need not be sorted unless stated. The loops
  * have no branch that depends on the values.
@@ -7,6 +15,8 @@ package io.orthant.bitmap.kernel;
 public final class ValueLists {
     /** The most values that fit a {@link Scratch} block. */
     public static final int MAX_COUNT = Bitsets.BYTES / Character.BYTES;
+
+    public static final int OVERRUN_BYTES = Math.max(64, VECTOR_BYTES);
 
     private ValueLists() {}
 
@@ -18,11 +28,21 @@ public final class ValueLists {
         Memory.putChar(values, index, value);
     }
 
-    /** Writes {@code count} values to {@code target}, from its index {@code offset} on. */
+    /**
+     * Writes {@code count} values to {@code target}, from its index {@code offset} on. It copies whole cache lines, so that
+     * short lists cause no mispredicted branch: both lists need {@link #OVERRUN_BYTES} of accessible memory after them.
+     */
     public static void copy(long target, int offset, long values, int count) {
-        for (int index = 0; index < count; index++) {
-            putValue(target, offset + index, getValue(values, index));
-        }
+        long from = values & ADDRESS_MASK;
+        long to = (target + (long) offset * Character.BYTES) & ADDRESS_MASK;
+        int position = 0;
+        do {
+            for (int part = 0; part < OVERRUN_BYTES; part += VECTOR_BYTES) {
+                LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (from + position + part) & ADDRESS_MASK, ORDER)
+                        .intoMemorySegment(ADDRESS_SPACE, (to + position + part) & ADDRESS_MASK, ORDER);
+            }
+            position += OVERRUN_BYTES;
+        } while (position < count * Character.BYTES);
     }
 
     /** Sets the bit of each value. */
@@ -36,6 +56,20 @@ public final class ValueLists {
     public static void scatter(long bitset, char[] values, int from) {
         for (int index = from; index < values.length; index++) {
             Bitsets.setBit(bitset, values[index]);
+        }
+    }
+
+    /** Clears the bit of each value. */
+    public static void unscatter(long bitset, long values, int count) {
+        for (int index = 0; index < count; index++) {
+            Bitsets.putBit(bitset, getValue(values, index), 0);
+        }
+    }
+
+    /** Clears the bit of each value from index {@code from} until {@code to}. */
+    public static void unscatter(long bitset, char[] values, int from, int to) {
+        for (int index = from; index < to; index++) {
+            Bitsets.putBit(bitset, values[index], 0);
         }
     }
 

@@ -70,15 +70,17 @@ final class DeltaCursor extends LayerCursor {
 
     @Override
     void copyAdds(long target, int offset) {
-        char[] edits = readEdits();
-        for (int index = 0; index < addCount; index++) {
-            ValueLists.putValue(target, offset + index, edits[1 + removeCount + index]);
-        }
+        Memory.write(target + (long) offset * Character.BYTES, readEdits(), 1 + removeCount, addCount);
     }
 
     @Override
     void scatterAdds(long bitset) {
         ValueLists.scatter(bitset, readEdits(), 1 + removeCount);
+    }
+
+    @Override
+    void clearRemoves(long bitset) {
+        ValueLists.unscatter(bitset, readEdits(), 1, 1 + removeCount);
     }
 
     @Override

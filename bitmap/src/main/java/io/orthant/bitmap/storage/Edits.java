@@ -61,9 +61,7 @@ final class Edits {
     }
 
     static void applyToBitset(long bitset, char[] edits) {
-        for (int index = 1; index < getFirstAddIndex(edits); index++) {
-            Bitsets.putBit(bitset, edits[index], 0);
-        }
+        ValueLists.unscatter(bitset, edits, 1, getFirstAddIndex(edits));
         ValueLists.scatter(bitset, edits, getFirstAddIndex(edits));
     }
 

@@ -135,6 +135,11 @@ final class FileCursor extends LayerCursor {
     }
 
     @Override
+    void clearRemoves(long bitset) {
+        ValueLists.unscatter(bitset, payload + Character.BYTES, removeCount);
+    }
+
+    @Override
     int prefetch() {
         int sum = 0;
         if (encoding != Containers.BITSET) {

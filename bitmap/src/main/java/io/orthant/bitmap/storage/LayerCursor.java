@@ -40,6 +40,8 @@ abstract sealed class LayerCursor permits FileCursor, DeltaCursor {
 
     abstract void scatterAdds(long bitset);
 
+    abstract void clearRemoves(long bitset);
+
     /** Starts loading the entry into the cache; the result means nothing. */
     abstract int prefetch();
 

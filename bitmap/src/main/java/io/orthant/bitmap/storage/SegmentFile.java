@@ -23,6 +23,8 @@ public final class SegmentFile extends Layer {
     /** Checksummed at a time, since the JVM cannot reach a safepoint meanwhile. */
     private static final int CHECKSUM_STEP_BYTES = 1 << 20;
 
+    private static final int PREFETCH_PROBE_COUNT = 4;
+
     private static final TagState[] STATES = TagState.values();
 
     private final String name;
@@ -49,7 +51,7 @@ public final class SegmentFile extends Layer {
         slotCount = SegmentFormat.getSlotCount(tagCount);
         slots = footer - (long) slotCount * Long.BYTES;
         recordsEnd = slots - (long) tagCount * Integer.BYTES;
-        if (tagCount < 0 || slotCount < 0 || recordsEnd < start + HEADER_BYTES) {
+        if (tagCount < 0 || slotCount < 0 || recordsEnd < start + HEADER_BYTES + SegmentFormat.RECORDS_PADDING_BYTES) {
             throw new CorruptSegmentException(name, "tagCount " + tagCount + " does not fit its size");
         }
     }
@@ -127,7 +129,7 @@ public final class SegmentFile extends Layer {
 
     /** Reads are unchecked, so an offset that was damaged after {@link #open} must not lead outside the mapping. */
     void checkEnd(long endAddress) {
-        if (endAddress > recordsEnd) {
+        if (endAddress > recordsEnd - SegmentFormat.RECORDS_PADDING_BYTES) {
             throw createDamageError();
         }
     }
@@ -187,16 +189,16 @@ public final class SegmentFile extends Layer {
         }
         for (TagKey key : keys) {
             long slot = slots + (long) SegmentFormat.getFirstSlot(key.hash, slotCount) * Long.BYTES;
-            long entry = Memory.getLong(slot);
-            // The footer is longer than these probes, so they stay inside the file.
-            for (int probe = 1; probe <= 3 && (int) (entry >>> 32) != key.hash; probe++) {
-                entry = Memory.getLong(slot + (long) probe * Long.BYTES);
+            // No branch may depend on these loads. The probes can reach the footer, which is longer than they are.
+            int storedOffset = 0;
+            for (int probe = 0; probe < PREFETCH_PROBE_COUNT; probe++) {
+                long entry = Memory.getLong(slot + (long) probe * Long.BYTES);
+                storedOffset |= (int) (entry & (((entry >>> 32) ^ Integer.toUnsignedLong(key.hash)) - 1) >> 63);
             }
-            if ((int) (entry >>> 32) == key.hash) {
-                long record = start + Integer.toUnsignedLong((int) entry) * RECORD_ALIGNMENT;
-                for (int line = 0; line < 3; line++) {
-                    sum += Memory.getByte(Math.min(record + (long) line * Bitsets.ALIGNMENT, recordsEnd));
-                }
+            long record = start + Integer.toUnsignedLong(storedOffset) * RECORD_ALIGNMENT;
+            record = Math.min(record, recordsEnd - SegmentFormat.RECORDS_PADDING_BYTES);
+            for (int offset = 0; offset < SegmentFormat.RECORDS_PADDING_BYTES; offset += Bitsets.ALIGNMENT) {
+                sum += Memory.getByte(record + offset);
             }
         }
         return sum;

@@ -11,6 +11,9 @@ final class SegmentFormat {
     /** Record offsets are stored as 32 bits in units of this size, which limits a file to 16 GiB. */
     static final int RECORD_ALIGNMENT = 4;
 
+    /** Follows the last record, so that a list can be copied in whole vectors of up to 2,048 bits. */
+    static final int RECORDS_PADDING_BYTES = 256;
+
     // Offsets in a record.
     static final int RECORD_FIRST_CHUNK = 0;
     static final int RECORD_ENTRY_COUNT = 8;

@@ -104,6 +104,7 @@ final class SegmentWriter {
 
     /** Writes the name index, the hash table and the footer. Only then does the file pass verification. */
     void finish() throws IOException {
+        writeZeros(SegmentFormat.RECORDS_PADDING_BYTES);
         long[] slots = new long[SegmentFormat.getSlotCount(tagCount)];
         for (int ordinal = 0; ordinal < tagCount; ordinal++) {
             writeNumber(records[ordinal], Integer.BYTES);

@@ -1,8 +1,8 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.BitsetCopier;
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
 import java.util.Arrays;
@@ -22,7 +22,7 @@ public final class TagCursor {
     static final int MAX_LAYERS = 30;
 
     /** A binary search per candidate beats scattering an array that is this many times longer. */
-    private static final int SEARCH_RATIO = Integer.getInteger("tune.search", 24);
+    public static final int SEARCH_RATIO = Integer.getInteger("tune.search", 24);
 
     private static final LayerCursor[] NO_CURSORS = {};
 
@@ -151,25 +151,30 @@ public final class TagCursor {
         return encoding == Containers.FULL && (removeCount | maskingLayers) == 0;
     }
 
-    /** Returns whether {@link #addToPass} applies. */
-    public boolean isStreamable() {
-        return maskingLayers == 0
-                && (encoding == Containers.FULL
-                        || (encoding == Containers.BITSET && cursors[containerLayer] instanceof FileCursor));
+    /** Returns whether the chunk is a bitset with or without edits, to which {@link #beginCopy} applies. */
+    public boolean isBitset() {
+        return maskingLayers == 0 && (encoding == Containers.BITSET || encoding == Containers.FULL);
     }
 
-    /** Returns whether {@link #addToPass} needs a bitset for pending adds. */
-    public boolean hasEdits() {
-        return editLayers != 0;
+    /** Returns whether the chunk is a concatenation of lists, to which {@link #appendLists} applies. */
+    public boolean isConcatenation() {
+        return (removeCount | maskingLayers) == 0 && maxCardinality < Bitsets.BITS;
     }
 
-    /** Adds the chunk's bitset in place to the current clause of {@code pass}, and its pending adds to {@code adds}. */
-    public void addToPass(FusedPass pass, long adds) {
-        if (editLayers != 0) {
-            saveBits(adds);
-            applyEdits(adds);
+    /** Starts writing the chunk to the block {@code target}. Flush {@code copier} and then call {@link #finishCopy}. */
+    public void beginCopy(long target, BitsetCopier copier) {
+        long source = locatePayload(target);
+        if (source != target) {
+            copier.add(source, target);
         }
-        pass.addMappedOperand(locatePayload(0), removes, removeCount);
+    }
+
+    public void finishCopy(long target) {
+        for (int layers = editLayers; layers != 0; layers &= layers - 1) {
+            LayerCursor cursor = cursors[getLowest(layers)];
+            cursor.clearRemoves(target);
+            cursor.scatterAdds(target);
+        }
     }
 
     /** Adds the chunk's members to {@code bitset}. */
@@ -208,26 +213,34 @@ public final class TagCursor {
      * There must be room for {@link #getMaxCardinality} more, which must be below {@link Bitsets#BITS}.
      */
     public int appendValues(long values, int count) {
-        long start = values + (long) count * Character.BYTES;
-        int length = 0;
-        if (containerLayer >= 0) {
-            length = cursors[containerLayer].length;
-            ValueLists.copy(start, 0, locatePayload(start), length);
-        }
+        int end = appendLists(values, count);
         if ((editLayers | maskingLayers) == 0) {
-            return count + length;
+            return end;
+        }
+        long start = values + (long) count * Character.BYTES;
+        long members = scratch.push();
+        ValueLists.clearBits(members, start, end - count);
+        addTo(members);
+        end = count + ValueLists.retainOnce(start, end - count, members);
+        scratch.pop();
+        return end;
+    }
+
+    /** Like {@link #appendValues}, but ignores removes and keeps duplicates. */
+    public int appendLists(long values, int count) {
+        int end = count;
+        if (containerLayer >= 0) {
+            LayerCursor cursor = cursors[containerLayer];
+            ValueLists.copy(
+                    values, end, cursor.getPayloadAddress(values + (long) end * Character.BYTES), cursor.length);
+            end += cursor.length;
         }
         for (int layers = editLayers; layers != 0; layers &= layers - 1) {
             LayerCursor cursor = cursors[getLowest(layers)];
-            cursor.copyAdds(start, length);
-            length += cursor.addCount;
+            cursor.copyAdds(values, end);
+            end += cursor.addCount;
         }
-        long members = scratch.push();
-        ValueLists.clearBits(members, start, length);
-        addTo(members);
-        length = ValueLists.retainOnce(start, length, members);
-        scratch.pop();
-        return count + length;
+        return end;
     }
 
     /** Returns how many of the chunk's members are set in the bitset {@code words}. */
