@@ -81,6 +81,10 @@ public final class Memory {
         MemorySegment.copy(ADDRESS_SPACE, JAVA_LONG_UNALIGNED, address, target, 0, target.length);
     }
 
+    public static void write(long address, int[] source, int offset, int count) {
+        MemorySegment.copy(source, offset, ADDRESS_SPACE, JAVA_INT_UNALIGNED, address, count);
+    }
+
     public static void write(long address, long[] source) {
         MemorySegment.copy(source, 0, ADDRESS_SPACE, JAVA_LONG_UNALIGNED, address, source.length);
     }

@@ -59,20 +59,6 @@ public final class ValueLists {
         }
     }
 
-    /** Clears the bit of each value. */
-    public static void unscatter(long bitset, long values, int count) {
-        for (int index = 0; index < count; index++) {
-            Bitsets.putBit(bitset, getValue(values, index), 0);
-        }
-    }
-
-    /** Clears the bit of each value from index {@code from} until {@code to}. */
-    public static void unscatter(long bitset, char[] values, int from, int to) {
-        for (int index = from; index < to; index++) {
-            Bitsets.putBit(bitset, values[index], 0);
-        }
-    }
-
     /** Sets the bits of {@code count / 2} runs, each a first and a last value. */
     public static void scatterRuns(long bitset, long bounds, int count) {
         for (int index = 0; index + 1 < count; index += 2) {

@@ -61,22 +61,23 @@ public final class Checkpoint {
         RangeVersion replaced = new RangeVersion(version.getInterval(), replacedLayers.toArray(Layer[]::new));
         TagCursor changes = new TagCursor(scratch);
         TagCursor members = new TagCursor(scratch);
-        NameMerger names = new NameMerger(replacedLayers, Layer::listAllNames);
+        NameMerger names = new NameMerger(replacedLayers, TagKey.of(""));
         boolean hasContainers = false;
         for (TagKey key = names.readNext(); key != null; key = names.readNext()) {
             if (key.equals(TagKey.DELETED_USERS)) {
                 if (!isCompaction()) {
                     writeDeletedUsers(writer, scratch);
                 }
-            } else if (!changes.open(replaced, key)) {
-                if (!isCompaction()) {
-                    writer.writeRecord(key, TagState.DROPPED);
-                }
-            } else if (isCompaction() || changes.isReplaced()) {
+                continue;
+            }
+            boolean exists = changes.open(replaced, key);
+            if (exists && (isCompaction() || changes.isReplaced())) {
                 writeMembers(writer, changes);
                 writer.writeRecord(key, TagState.REPLACED);
                 hasContainers = true;
-            } else {
+            } else if (!isCompaction() && changes.isReplaced()) {
+                writer.writeRecord(key, TagState.DROPPED);
+            } else if (!isCompaction() && (exists || version.hasTag(key))) {
                 hasContainers |= writeChanges(writer, key, changes, members);
             }
         }
@@ -118,9 +119,7 @@ public final class Checkpoint {
                 writer.addEdits(chunk, edits);
             }
         }
-        if (writer.hasEntries()) {
-            writer.writeRecord(key, TagState.EDITED);
-        }
+        writer.writeRecord(key, TagState.EDITED);
         return hasContainers;
     }
 

@@ -91,19 +91,6 @@ final class Containers {
         }
     }
 
-    /** Returns {@code container} without the bits of {@code removed}; the same array if it has none of them. */
-    static char[] subtract(char[] container, long removed, Scratch scratch) {
-        long bitset = scratch.pushCleared();
-        addTo(bitset, container, scratch);
-        char[] result = container;
-        if (Bitsets.countIntersection(bitset, removed) > 0) {
-            Bitsets.removeAll(bitset, removed);
-            result = encodeBitset(bitset);
-        }
-        scratch.pop();
-        return result;
-    }
-
     private static int chooseEncoding(int cardinality, int runCount) {
         if (cardinality == Bitsets.BITS) {
             return FULL;

@@ -1,76 +1,40 @@
 package io.orthant.bitmap.storage;
 
-import io.orthant.bitmap.IdInterval;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The changes to a range since a checkpoint, on the heap. Each change makes a new delta that shares most of the old. */
+/** The changes to a range since a checkpoint, as of one batch. Later batches go into the same memory, unseen by it. */
 final class Delta extends Layer {
-    static final Delta EMPTY = new Delta(TagTrie.EMPTY, null, 0, false, false);
+    final DeltaTags tags;
+    /** The number of the last visible batch. */
+    final int sequence;
 
-    private final @Nullable Object[] tags;
-    /** Only the tags that this delta created need an order; files have it for the others. */
-    private final @Nullable NameTree createdNames;
-
-    private final long byteCount;
+    final boolean hasDroppedTags;
     private final boolean hasDeletedUsers;
-    private final boolean hasDroppedTags;
+    private final int lastRecord;
+    private final long byteCount;
 
-    private Delta(
-            @Nullable Object[] tags,
-            @Nullable NameTree createdNames,
-            long byteCount,
-            boolean hasDeletedUsers,
-            boolean hasDroppedTags) {
+    /** Creates an empty delta. */
+    Delta() {
+        this(new DeltaTags(), 0, false, false);
+    }
+
+    /** Only the writer of {@code tags} may call this. */
+    Delta(DeltaTags tags, int sequence, boolean hasDeletedUsers, boolean hasDroppedTags) {
         this.tags = tags;
-        this.createdNames = createdNames;
-        this.byteCount = byteCount;
+        this.sequence = sequence;
         this.hasDeletedUsers = hasDeletedUsers;
         this.hasDroppedTags = hasDroppedTags;
+        lastRecord = tags.getLastRecord();
+        byteCount = tags.getByteCount();
     }
 
-    @Nullable
-    TagDelta find(TagKey key) {
-        return TagTrie.find(tags, key);
+    /** Returns the names in no particular order. */
+    List<TagKey> listKeys() {
+        return tags.streamNames(0, lastRecord).toList();
     }
 
-    /**
-     * Returns this delta with {@code tag} in place of the previous state of that tag.
-     *
-     * @param owner earlier deltas that were made with the same owner must no longer be read
-     */
-    Delta put(TagDelta tag, boolean isCreated, Object owner) {
-        TagDelta previous = find(tag.key);
-        return new Delta(
-                TagTrie.put(tags, tag, owner),
-                isCreated ? NameTree.add(createdNames, tag.key) : createdNames,
-                byteCount + tag.byteCount - (previous == null ? 0 : previous.byteCount),
-                hasDeletedUsers || tag.key.equals(TagKey.DELETED_USERS),
-                hasDroppedTags || tag.state == TagState.DROPPED);
-    }
-
-    /** Returns the entries inside {@code interval}, and every creation, replacement and drop of a tag. */
-    Delta slice(IdInterval interval) {
-        Delta result = new Delta(TagTrie.EMPTY, createdNames, 0, false, hasDroppedTags);
-        Object owner = new Object();
-        for (TagDelta tag : listTags()) {
-            TagDelta sliced = tag.slice(interval);
-            if (sliced.entryCount > 0 || sliced.state != TagState.EDITED) {
-                result = result.put(sliced, false, owner);
-            }
-        }
-        return result;
-    }
-
-    List<TagDelta> listTags() {
-        List<TagDelta> result = new ArrayList<>();
-        TagTrie.collectTags(tags, result);
-        return result;
-    }
-
-    /** Returns an estimate of the heap that this delta retains. */
     long getByteCount() {
         return byteCount;
     }
@@ -83,8 +47,7 @@ final class Delta extends Layer {
     @Override
     @Nullable
     TagState findState(TagKey key) {
-        TagDelta tag = find(key);
-        return tag == null ? null : tag.state;
+        return tags.getState(tags.findGeneration(key, sequence), sequence);
     }
 
     @Override
@@ -99,16 +62,11 @@ final class Delta extends Layer {
 
     @Override
     Iterator<TagKey> listNames(TagKey from) {
-        return NameTree.listNames(createdNames, from);
-    }
-
-    @Override
-    Iterator<TagKey> listAllNames() {
-        return listTags().stream().map(tag -> tag.key).sorted().iterator();
+        return tags.listNames(from, lastRecord);
     }
 
     @Override
     int prefetch(TagKey[] keys) {
-        return byteCount == 0 ? 0 : TagTrie.prefetch(tags, keys);
+        return byteCount == 0 ? 0 : tags.prefetch(keys, true);
     }
 }

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.storage;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
@@ -7,268 +8,356 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Applies updates to the top delta of a range. Lives for one call into the store, on one thread. */
+/**
+ * Appends one batch of changes to the top delta of a range. It lives for one call into the store, on one thread. Small
+ * updates are blind: they read no file, so they cause no page fault and few cache misses.
+ */
 final class DeltaWriter implements AutoCloseable {
-    /** New users are recorded in bulk, since each change copies the entry list of the known users. */
-    private static final int MAX_PENDING_USERS = 4096;
+    /** From this many IDs on, an update becomes a container if its chunk is empty, which is smaller than as edits. */
+    private static final int MIN_CONTAINER_CARDINALITY = 6;
 
-    /** Up to this many IDs, probing the known users beats expanding their chunk. */
-    private static final int MAX_PROBED_USERS = 64;
+    /** The updates whose cache misses overlap. */
+    private static final int PREFETCH_COUNT = 16;
 
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
     private static final class Workspace {
         final Scratch scratch = new Scratch();
-        final TagCursor tag = new TagCursor(scratch);
+        final TagCursor members = new TagCursor(scratch);
         final TagCursor knownUsers = new TagCursor(scratch);
         final long[] words = new long[Bitsets.WORDS];
-        final long[] pendingUsers = new long[MAX_PENDING_USERS + Bitsets.BITS];
+        final TagKey[] keys = new TagKey[PREFETCH_COUNT];
+
+        @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
+        int prefetchSink;
     }
 
     private final Workspace workspace = WORKSPACES.get();
     private final Scratch scratch = workspace.scratch;
-    private final Object owner = new Object();
-    /** A private copy whose last element follows {@link #delta}. */
-    private final Layer[] layers;
-
+    private final DeltaTags tags;
+    private final DeltaMemory memory;
+    private final int sequence;
+    /** Sees each change at once. */
     private final RangeVersion current;
-    private Delta delta;
-    private int pendingUserCount;
 
-    /** The last layer of {@code version} is the delta to change; the version itself stays as it is. */
+    private boolean hasDeletedUsers;
+    private boolean hasDroppedTags;
+    private boolean isKnownUsersOpen;
+
+    /** The last layer of {@code version} must be the newest state of its delta; the version itself stays as it is. */
     DeltaWriter(RangeVersion version) {
-        layers = version.layers.clone();
-        current = new RangeVersion(version.getInterval(), layers);
-        delta = (Delta) layers[layers.length - 1];
+        Delta delta = (Delta) version.layers[version.layers.length - 1];
+        tags = delta.tags;
+        memory = tags.memory;
+        sequence = delta.sequence + 1;
+        hasDeletedUsers = delta.hasDeletedUsers();
+        hasDroppedTags = delta.hasDroppedTags;
+        current = new RangeVersion(version.getInterval(), version.layers.clone());
+        refreshDelta();
     }
 
     /** Returns the changed version. The writer must not be used afterwards. */
     RangeVersion finish() {
-        recordPendingUsers();
+        refreshDelta();
         return current;
     }
 
     @Override
     public void close() {
-        workspace.tag.close();
+        workspace.members.close();
         workspace.knownUsers.close();
         scratch.popTo(0);
     }
 
     void apply(UpdateBatch batch) {
-        workspace.knownUsers.open(current, TagKey.KNOWN_USERS);
-        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            int offset = update.getTagOffset();
-            TagKey key = new TagKey(Arrays.copyOfRange(batch.getBytes(), offset, offset + update.getTagLength()));
-            switch (update.getKind()) {
-                case ADD -> {
-                    changeMembers(key, update.getIds(), true);
-                    addKnownUsers(update.getIds());
-                }
-                case REMOVE -> changeMembers(key, update.getIds(), false);
-                case CLEAR -> put(new TagDelta(key, TagState.REPLACED), true);
-                case DROP -> dropTag(key);
-                case DELETE_USERS -> deleteUsers(update.getIds());
-                case ADD_KNOWN_USERS -> addKnownUsers(update.getIds());
+        TagKey[] keys = workspace.keys;
+        Arrays.fill(keys, TagKey.KNOWN_USERS);
+        UpdateBatch.Cursor ahead = batch.openCursor();
+        UpdateBatch.Cursor update = batch.openCursor();
+        for (int count = keys.length; count == keys.length; ) {
+            for (count = 0; count < keys.length && ahead.next(); count++) {
+                int offset = ahead.getTagOffset();
+                keys[count] = new TagKey(Arrays.copyOfRange(batch.getBytes(), offset, offset + ahead.getTagLength()));
+            }
+            workspace.prefetchSink += tags.prefetch(keys, false);
+            for (int index = 0; index < count && update.next(); index++) {
+                applyUpdate(keys[index], update);
             }
         }
     }
 
     /** Replaces the members of a tag with {@code ids}, which are known users. */
     void replaceTag(TagKey key, IdSet ids) {
-        put(new TagDelta(key, TagState.REPLACED), true);
+        tags.addGeneration(key, TagState.REPLACED, sequence);
         changeMembers(key, ids.openCursor(), true);
     }
 
-    /** Applies the changes of {@code newer}, which was stacked on this writer's delta. */
-    void absorb(Delta newer) {
-        TagDelta deleted = newer.find(TagKey.DELETED_USERS);
-        if (deleted != null) {
-            deleteUsers(deleted);
-        }
-        for (TagDelta tag : newer.listTags()) {
-            if (tag.state != TagState.EDITED) {
-                put(tag, tag.state == TagState.REPLACED);
-            } else if (!tag.key.equals(TagKey.DELETED_USERS)) {
-                TagDelta older = delta.find(tag.key);
-                TagDelta.Builder builder =
-                        new TagDelta.Builder(older == null ? new TagDelta(tag.key, tag.state) : older);
-                for (int index = 0; index < tag.entryCount; index++) {
-                    builder.seek(tag.chunkIndexes[index]);
-                    if (tag.getContainer(index) != null) {
-                        builder.put(tag.getContainer(index), tag.edits[index]);
-                    } else {
-                        addEdits(builder, tag.chunkIndexes[index], tag.edits[index]);
-                    }
+    /** Applies the changes that {@code source} has inside the range, as if it were stacked on this writer's delta. */
+    void absorb(Delta source) {
+        DeltaCursor entries = new DeltaCursor();
+        Map<Long, char[]> deleted = new LinkedHashMap<>();
+        entries.open(source, TagKey.DELETED_USERS);
+        forEachChunk(entries, chunkIndex -> deleted.put(chunkIndex, entries.readContainer()));
+        deleteUsers(deleted);
+        for (TagKey key : source.listKeys()) {
+            TagState state = Objects.requireNonNull(entries.open(source, key));
+            if (state == TagState.DROPPED) {
+                dropTag(key);
+            } else if (!key.equals(TagKey.DELETED_USERS)) {
+                int generation = state == TagState.REPLACED
+                        ? tags.addGeneration(key, state, sequence)
+                        : provideGeneration(key, state == TagState.EDITED);
+                if (generation != 0) {
+                    forEachChunk(entries, chunkIndex -> absorbEntry(key, generation, chunkIndex, entries));
                 }
-                put(builder.build(), false);
             }
         }
+    }
+
+    private void applyUpdate(TagKey key, UpdateBatch.Cursor update) {
+        switch (update.getKind()) {
+            case ADD -> {
+                changeMembers(key, update.getIds(), true);
+                addKnownUsers(update.getIds());
+            }
+            case REMOVE -> changeMembers(key, update.getIds(), false);
+            case CLEAR -> tags.addGeneration(key, TagState.REPLACED, sequence);
+            case DROP -> dropTag(key);
+            case DELETE_USERS -> deleteUsers(update.getIds());
+            case ADD_KNOWN_USERS -> addKnownUsers(update.getIds());
+        }
+    }
+
+    /** Returns the generation that takes a change, or 0 for a remove from a dropped tag. */
+    private int provideGeneration(TagKey key, boolean isAdd) {
+        int generation = tags.findGeneration(key, sequence);
+        TagState state = tags.getState(generation, sequence);
+        if (state == null) {
+            return tags.addGeneration(key, isAdd ? TagState.EDITED : TagState.REDUCED, sequence);
+        }
+        if (state == TagState.DROPPED) {
+            return isAdd ? tags.addGeneration(key, TagState.REPLACED, sequence) : 0;
+        }
+        if (isAdd && state == TagState.REDUCED) {
+            tags.markAdded(generation, sequence);
+        }
+        return generation;
     }
 
     private void changeMembers(TagKey key, IdSet.Cursor ids, boolean isAdd) {
-        TagDelta tag = delta.find(key);
-        boolean exists = tag == null ? RangeVersion.hasTag(layers, key) : tag.state != TagState.DROPPED;
-        if (!exists && !isAdd) {
-            return;
-        }
-        if (!exists || tag == null) {
-            tag = new TagDelta(key, exists ? TagState.EDITED : TagState.REPLACED);
-        }
-        TagDelta.Builder builder = new TagDelta.Builder(tag);
-        while (ids.next()) {
-            builder.seek(ids.getChunkIndex());
-            if (ids.getCardinality() <= Edits.MAX_COUNT) {
-                addEdits(builder, ids.getChunkIndex(), Edits.create(ids, isAdd));
-                continue;
+        int generation = provideGeneration(key, isAdd);
+        boolean isOpen = false;
+        while (generation != 0 && ids.next()) {
+            long chunkIndex = ids.getChunkIndex();
+            int cardinality = ids.getCardinality();
+            int slot = locateLog(generation, chunkIndex);
+            boolean fits = fitsLog(slot, cardinality);
+            boolean isEmpty = false;
+            if (!fits || cardinality >= MIN_CONTAINER_CARDINALITY) {
+                // The cursor need not see this update's earlier chunks.
+                if (!isOpen) {
+                    workspace.members.open(current, key);
+                    isOpen = true;
+                }
+                isEmpty = workspace.members.load(chunkIndex) == 0;
             }
-            long members = pushMembers(key, ids.getChunkIndex());
-            if (isAdd) {
-                Bitsets.addAll(members, pushIds(ids));
+            if (isEmpty && isAdd && ids.isArray()) {
+                char[] values = new char[1 + cardinality];
+                for (int index = 0; index < cardinality; index++) {
+                    values[1 + index] = ids.getValue(index);
+                }
+                EditLog.replace(memory, slot, chunkIndex, Containers.encodeValues(values, scratch), sequence);
+            } else if (fits) {
+                for (int index = 0; index < cardinality; index++) {
+                    EditLog.append(memory, slot, chunkIndex, ids.getValue(index), isAdd, sequence);
+                }
             } else {
-                Bitsets.removeAll(members, pushIds(ids));
+                long members = scratch.pushCleared();
+                workspace.members.addTo(members);
+                if (isAdd) {
+                    Bitsets.addAll(members, pushIds(ids));
+                } else {
+                    Bitsets.removeAll(members, pushIds(ids));
+                }
+                replaceLog(generation, chunkIndex, members);
+                scratch.popTo(0);
             }
-            builder.put(Containers.encodeBitset(members), Edits.NONE);
-            scratch.popTo(0);
         }
-        put(builder.build(), !exists);
     }
 
-    private void addEdits(TagDelta.Builder builder, long chunkIndex, char[] edits) {
-        char[] merged = Edits.merge(builder.getEdits(), edits);
-        if (Edits.getCount(merged) <= Edits.MAX_COUNT) {
-            builder.put(builder.getContainer(), merged);
-            return;
+    private void absorbEntry(TagKey key, int generation, long chunkIndex, DeltaCursor entry) {
+        int slot = locateLog(generation, chunkIndex);
+        if (entry.encoding != LayerCursor.NO_CONTAINER) {
+            EditLog.replace(memory, slot, chunkIndex, entry.readContainer(), sequence);
         }
-        long members = pushMembers(builder.getKey(), chunkIndex);
-        Edits.applyToBitset(members, edits);
-        builder.put(Containers.encodeBitset(members), Edits.NONE);
-        scratch.pop();
+        char[] edits = entry.readEdits();
+        if (fitsLog(slot, Edits.getCount(edits))) {
+            for (int index = 1; index < edits.length; index++) {
+                EditLog.append(
+                        memory, slot, chunkIndex, edits[index], index >= Edits.getFirstAddIndex(edits), sequence);
+            }
+        } else {
+            long members = pushMembers(key, chunkIndex);
+            entry.applyEdits(members);
+            replaceLog(generation, chunkIndex, members);
+        }
     }
 
     private void dropTag(TagKey key) {
-        if (RangeVersion.hasTag(layers, key)) {
-            put(new TagDelta(key, TagState.DROPPED), false);
+        if (current.hasTag(key)) {
+            tags.addGeneration(key, TagState.DROPPED, sequence);
+            hasDroppedTags = true;
+            refreshDelta();
         }
     }
 
     private void addKnownUsers(IdSet.Cursor ids) {
         TagCursor known = workspace.knownUsers;
-        long[] pendingUsers = workspace.pendingUsers;
         while (ids.next()) {
+            if (!isKnownUsersOpen) {
+                known.open(current, TagKey.KNOWN_USERS);
+                isKnownUsersOpen = true;
+            }
             known.load(ids.getChunkIndex());
             if (known.isFull()) {
                 continue;
             }
-            long members = scratch.push();
-            if (ids.getCardinality() <= MAX_PROBED_USERS) {
-                long candidates = scratch.push();
-                for (int index = 0; index < ids.getCardinality(); index++) {
-                    ValueLists.putValue(candidates, index, ids.getValue(index));
-                }
-                ValueLists.clearBits(members, candidates, ids.getCardinality());
-                known.addCandidatesTo(members, candidates, ids.getCardinality());
-            } else {
-                Bitsets.clear(members);
-                known.addTo(members);
-            }
-            if (ids.isArray()) {
-                for (int index = 0; index < ids.getCardinality(); index++) {
-                    pendingUsers[pendingUserCount] = ids.getBaseId() + ids.getValue(index);
-                    pendingUserCount += Bitsets.getBit(members, ids.getValue(index)) ^ 1;
-                }
-            } else {
-                for (int index = 0; index < Bitsets.WORDS; index++) {
-                    long word = ids.getWord(index) & ~Memory.getLong(members + (long) index * Long.BYTES);
-                    for (; word != 0; word &= word - 1) {
-                        pendingUsers[pendingUserCount++] =
-                                ids.getBaseId() + (long) index * Long.SIZE + Long.numberOfTrailingZeros(word);
-                    }
-                }
-            }
+            IdSet unknown = findUnknownUsers(ids);
             scratch.popTo(0);
-            if (pendingUserCount >= MAX_PENDING_USERS) {
-                recordPendingUsers();
+            if (!unknown.isEmpty()) {
+                changeMembers(TagKey.KNOWN_USERS, unknown.openCursor(), true);
+                isKnownUsersOpen = false;
             }
         }
     }
 
-    private void recordPendingUsers() {
-        if (pendingUserCount > 0) {
-            IdSet users = IdSet.of(Arrays.copyOf(workspace.pendingUsers, pendingUserCount));
-            pendingUserCount = 0;
-            changeMembers(TagKey.KNOWN_USERS, users.openCursor(), true);
-            workspace.knownUsers.open(current, TagKey.KNOWN_USERS);
+    /** Returns the IDs of the current chunk of {@code ids} that are not in the loaded chunk of the known users. */
+    private IdSet findUnknownUsers(IdSet.Cursor ids) {
+        long known = scratch.push();
+        if (!ids.isArray()) {
+            Bitsets.clear(known);
+            workspace.knownUsers.addTo(known);
+            long users = pushIds(ids);
+            Bitsets.removeAll(users, known);
+            Memory.read(users, workspace.words);
+            return new IdSet.Builder()
+                    .addChunk(ids.getChunkIndex(), workspace.words)
+                    .build();
         }
+        long candidates = scratch.push();
+        for (int index = 0; index < ids.getCardinality(); index++) {
+            ValueLists.putValue(candidates, index, ids.getValue(index));
+        }
+        ValueLists.clearBits(known, candidates, ids.getCardinality());
+        workspace.knownUsers.addCandidatesTo(known, candidates, ids.getCardinality());
+        int count = ValueLists.retain(candidates, ids.getCardinality(), known, 0);
+        if (count == 0) {
+            return IdSet.EMPTY;
+        }
+        char[] values = new char[count];
+        Memory.read(candidates, values, 0, count);
+        return new IdSet.Builder().addChunk(ids.getChunkIndex(), values, count).build();
     }
 
     private void deleteUsers(IdSet.Cursor ids) {
-        recordPendingUsers();
-        TagDelta.Builder deleted = new TagDelta.Builder(new TagDelta(TagKey.DELETED_USERS, TagState.EDITED));
+        Map<Long, char[]> deleted = new LinkedHashMap<>();
         while (ids.next()) {
             long users = pushIds(ids);
             if (Bitsets.countIntersection(users, pushMembers(TagKey.KNOWN_USERS, ids.getChunkIndex())) > 0) {
-                deleted.seek(ids.getChunkIndex());
-                deleted.put(Containers.encodeBitset(users), Edits.NONE);
+                deleted.put(ids.getChunkIndex(), Containers.encodeBitset(users));
             }
             scratch.popTo(0);
         }
-        deleteUsers(deleted.build());
-        workspace.knownUsers.open(current, TagKey.KNOWN_USERS);
+        deleteUsers(deleted);
     }
 
-    /** Removes the users from this delta's entries, and records them as a mask over the layers below. */
-    private void deleteUsers(TagDelta deleted) {
-        if (deleted.entryCount == 0) {
+    /** Records the users, given as containers by chunk, as a mask over the layers below, and removes them from this one. */
+    private void deleteUsers(Map<Long, char[]> deleted) {
+        if (deleted.isEmpty()) {
             return;
         }
-        for (TagDelta tag : delta.listTags()) {
-            if (!tag.key.equals(TagKey.DELETED_USERS)) {
-                subtractUsers(tag, deleted);
+        hasDeletedUsers = true;
+        isKnownUsersOpen = false;
+        Delta delta = refreshDelta();
+        DeltaCursor entries = new DeltaCursor();
+        for (TagKey key : delta.listKeys()) {
+            if (!key.equals(TagKey.DELETED_USERS)) {
+                entries.open(delta, key);
+                forEachChunk(entries, chunkIndex -> subtractUsers(key, chunkIndex, entries, deleted.get(chunkIndex)));
             }
         }
-        TagDelta earlier = delta.find(TagKey.DELETED_USERS);
-        TagDelta.Builder mask = new TagDelta.Builder(earlier == null ? deleted : earlier);
-        for (int index = 0; earlier != null && index < deleted.entryCount; index++) {
-            mask.seek(deleted.chunkIndexes[index]);
-            long users = pushContainer(deleted.getContainer(index));
-            Bitsets.addAll(users, pushContainer(mask.getContainer()));
-            mask.put(Containers.encodeBitset(users), Edits.NONE);
-            scratch.popTo(0);
-        }
-        put(mask.build(), false);
+        int generation = provideGeneration(TagKey.DELETED_USERS, true);
+        entries.open(delta, TagKey.DELETED_USERS);
+        deleted.forEach((chunkIndex, container) -> {
+            long users = pushContainer(container);
+            if (entries.seek(chunkIndex)) {
+                entries.addContainerTo(users, scratch);
+            }
+            replaceLog(generation, chunkIndex, users);
+            scratch.pop();
+        });
     }
 
-    private void subtractUsers(TagDelta tag, TagDelta deleted) {
-        TagDelta.Builder builder = new TagDelta.Builder(tag);
-        int position = 0;
-        for (int index = 0; index < tag.entryCount; index++) {
-            position = deleted.findPosition(tag.chunkIndexes[index], position);
-            if (position == deleted.entryCount || deleted.chunkIndexes[position] != tag.chunkIndexes[index]) {
-                continue;
-            }
-            long users = pushContainer(deleted.getContainer(position));
-            char[] container = tag.getContainer(index);
-            char[] keptContainer = container == null ? null : Containers.subtract(container, users, scratch);
-            char[] keptEdits = Edits.subtract(tag.edits[index], users);
-            scratch.pop();
-            if (!Arrays.equals(keptContainer, container) || keptEdits.length != tag.edits[index].length) {
-                builder.seek(tag.chunkIndexes[index]);
-                builder.put(keptContainer, keptEdits);
+    private void subtractUsers(TagKey key, long chunkIndex, DeltaCursor entry, char @Nullable [] deleted) {
+        if (deleted == null) {
+            return;
+        }
+        long users = pushContainer(deleted);
+        long added = scratch.pushCleared();
+        if (entry.encoding != LayerCursor.NO_CONTAINER) {
+            entry.addContainerTo(added, scratch);
+        }
+        entry.applyEdits(added);
+        if (Bitsets.countIntersection(added, users) > 0) {
+            long members = pushMembers(key, chunkIndex);
+            Bitsets.removeAll(members, users);
+            replaceLog(tags.findGeneration(key, sequence), chunkIndex, members);
+        }
+    }
+
+    private long pushContainer(char[] container) {
+        long bitset = scratch.pushCleared();
+        Containers.addTo(bitset, container, scratch);
+        return bitset;
+    }
+
+    private void forEachChunk(DeltaCursor entries, LongConsumer action) {
+        IdInterval interval = current.getInterval();
+        for (long chunkIndex = entries.findNextChunk(interval.firstId() >>> IdInterval.CHUNK_BITS);
+                chunkIndex <= interval.lastId() >>> IdInterval.CHUNK_BITS;
+                chunkIndex = entries.findNextChunk(chunkIndex + 1)) {
+            if (entries.seek(chunkIndex)) {
+                int depth = scratch.getDepth();
+                action.accept(chunkIndex);
+                scratch.popTo(depth);
             }
         }
-        if (builder.hasChanges()) {
-            put(builder.build(), false);
-        }
+    }
+
+    private int locateLog(int generation, long chunkIndex) {
+        return ChunkTree.provideSlot(memory, generation + DeltaTags.ROOT, chunkIndex);
+    }
+
+    private boolean fitsLog(int slot, int addedCount) {
+        return EditLog.getCount(memory, memory.get(slot)) + addedCount <= EditLog.MAX_COUNT;
+    }
+
+    private void replaceLog(int generation, long chunkIndex, long members) {
+        EditLog.replace(
+                memory, locateLog(generation, chunkIndex), chunkIndex, Containers.encodeBitset(members), sequence);
     }
 
     private long pushMembers(TagKey key, long chunkIndex) {
         long members = scratch.pushCleared();
-        workspace.tag.open(current, key);
-        workspace.tag.load(chunkIndex);
-        workspace.tag.addTo(members);
+        workspace.members.open(current, key);
+        workspace.members.load(chunkIndex);
+        workspace.members.addTo(members);
         return members;
     }
 
@@ -279,16 +368,9 @@ final class DeltaWriter implements AutoCloseable {
         return bitset;
     }
 
-    private long pushContainer(char @Nullable [] container) {
-        long bitset = scratch.pushCleared();
-        if (container != null) {
-            Containers.addTo(bitset, container, scratch);
-        }
-        return bitset;
-    }
-
-    private void put(TagDelta tag, boolean isCreated) {
-        delta = delta.put(tag, isCreated, owner);
-        layers[layers.length - 1] = delta;
+    private Delta refreshDelta() {
+        Delta delta = new Delta(tags, sequence, hasDeletedUsers, hasDroppedTags);
+        current.layers[current.layers.length - 1] = delta;
+        return delta;
     }
 }

@@ -1,23 +1,15 @@
 package io.orthant.bitmap.storage;
 
-import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.ValueLists;
 import java.util.Arrays;
 
 /**
- * Pending changes to one tag in one chunk, as an immutable {@code char[]}: the number of removes, the sorted removes,
- * then the sorted adds. Removes apply first. Edits are recorded without reading the container that they change, so an
- * update costs no cache miss or page fault in a file.
+ * The net changes to one tag in one chunk, as stored in a delta file. They are an immutable {@code char[]}: the number of
+ * removes, the sorted removes, then the sorted adds. Removes apply first.
  */
 final class Edits {
     static final char[] NONE = {0};
-
-    /**
-     * Longer edits become a container. On the heap that pays only here, because a heap bitset has to be copied before it
-     * is evaluated (journal/delta.md).
-     */
-    static final int MAX_COUNT = Integer.getInteger("tune.heap", 1024);
 
     private Edits() {}
 
@@ -27,16 +19,6 @@ final class Edits {
 
     static int getFirstAddIndex(char[] edits) {
         return 1 + edits[0];
-    }
-
-    /** Returns the edits that add or remove the values of the current chunk of {@code ids}, which is an array. */
-    static char[] create(IdSet.Cursor ids, boolean isAdd) {
-        char[] edits = new char[1 + ids.getCardinality()];
-        edits[0] = (char) (isAdd ? 0 : ids.getCardinality());
-        for (int index = 1; index < edits.length; index++) {
-            edits[index] = ids.getValue(index - 1);
-        }
-        return edits;
     }
 
     /** Returns the edits that have the effect of {@code older} followed by {@code newer}. */
@@ -61,7 +43,9 @@ final class Edits {
     }
 
     static void applyToBitset(long bitset, char[] edits) {
-        ValueLists.unscatter(bitset, edits, 1, getFirstAddIndex(edits));
+        for (int index = 1; index < getFirstAddIndex(edits); index++) {
+            Bitsets.putBit(bitset, edits[index], 0);
+        }
         ValueLists.scatter(bitset, edits, getFirstAddIndex(edits));
     }
 

@@ -118,9 +118,9 @@ final class FileCursor extends LayerCursor {
     }
 
     @Override
-    void copyRemoves(char[] target, int offset) {
+    void saveBits(long bitset, byte[] savedBits, int offset) {
         for (int index = 0; index < removeCount; index++) {
-            target[offset + index] = ValueLists.getValue(payload, 1 + index);
+            savedBits[offset + index] = (byte) Bitsets.getBit(bitset, ValueLists.getValue(payload, 1 + index));
         }
     }
 
@@ -130,13 +130,19 @@ final class FileCursor extends LayerCursor {
     }
 
     @Override
-    void scatterAdds(long bitset) {
+    void applyEdits(long bitset, byte[] savedBits, int offset) {
+        for (int index = 0; index < removeCount; index++) {
+            Bitsets.putBit(bitset, ValueLists.getValue(payload, 1 + index), savedBits[offset + index]);
+        }
         ValueLists.scatter(bitset, locateAdds(), addCount);
     }
 
     @Override
-    void clearRemoves(long bitset) {
-        ValueLists.unscatter(bitset, payload + Character.BYTES, removeCount);
+    void applyEdits(long bitset) {
+        for (int index = 0; index < removeCount; index++) {
+            Bitsets.putBit(bitset, ValueLists.getValue(payload, 1 + index), 0);
+        }
+        ValueLists.scatter(bitset, locateAdds(), addCount);
     }
 
     @Override
@@ -160,9 +166,20 @@ final class FileCursor extends LayerCursor {
                 : Memory.getLong(keys + (long) index * Long.BYTES);
     }
 
-    /** Returns the index of the first key that is at least {@code key}. */
+    /** Returns the index of the first key that is at least {@code key}; in constant time at or after the last result. */
     private int findPosition(long key) {
-        position = SortedKeys.findPosition(this, FileCursor::getKey, entryCount, position, key);
+        position += position < entryCount && getKey(position) < key ? 1 : 0;
+        if ((position < entryCount && getKey(position) < key) || (position > 0 && getKey(position - 1) >= key)) {
+            position = 0;
+            for (int high = entryCount; position < high; ) {
+                int middle = (position + high) >>> 1;
+                if (getKey(middle) < key) {
+                    position = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+        }
         return position;
     }
 }

@@ -17,11 +17,8 @@ abstract sealed class Layer permits SegmentFile, Delta {
     /** Returns whether the layer deletes users or drops tags, whose data the layers below may still hold. */
     abstract boolean hasTombstones();
 
-    /** Returns in order the names from {@code from} on. Each existing tag is listed by at least one layer. */
+    /** Returns in order the names from {@code from} on: at least those that the layer mentions. */
     abstract Iterator<TagKey> listNames(TagKey from);
-
-    /** Returns in order every name that the layer mentions. */
-    abstract Iterator<TagKey> listAllNames();
 
     /** Reads what lookups of {@code keys} will read, with the cache misses overlapping; the result means nothing. */
     abstract int prefetch(TagKey[] keys);

@@ -34,13 +34,16 @@ abstract sealed class LayerCursor permits FileCursor, DeltaCursor {
 
     abstract char[] readEdits();
 
-    abstract void copyRemoves(char[] target, int offset);
-
     abstract void copyAdds(long target, int offset);
 
-    abstract void scatterAdds(long bitset);
+    /** Applies the edits to a bitset that holds only this tag. */
+    abstract void applyEdits(long bitset);
 
-    abstract void clearRemoves(long bitset);
+    /** Saves the bit at each remove, from {@code savedBits[offset]} on. May overwrite one further element. */
+    abstract void saveBits(long bitset, byte[] savedBits, int offset);
+
+    /** Applies the edits to a bitset that also holds other tags: a remove restores its saved bit. */
+    abstract void applyEdits(long bitset, byte[] savedBits, int offset);
 
     /** Starts loading the entry into the cache; the result means nothing. */
     abstract int prefetch();

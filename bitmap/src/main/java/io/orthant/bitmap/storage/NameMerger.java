@@ -2,7 +2,6 @@ package io.orthant.bitmap.storage;
 
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the sorted names of a few layers, without duplicates. */
@@ -10,8 +9,10 @@ final class NameMerger {
     private final List<Iterator<TagKey>> sources;
     private final @Nullable TagKey[] heads;
 
-    NameMerger(List<Layer> layers, Function<Layer, Iterator<TagKey>> listNames) {
-        sources = layers.stream().map(listNames).toList();
+    private int oldestLayer;
+
+    NameMerger(List<Layer> layers, TagKey from) {
+        sources = layers.stream().map(layer -> layer.listNames(from)).toList();
         heads = new TagKey[sources.size()];
         for (int index = 0; index < heads.length; index++) {
             advance(index);
@@ -27,12 +28,18 @@ final class NameMerger {
                 smallest = head;
             }
         }
-        for (int index = 0; smallest != null && index < heads.length; index++) {
+        for (int index = heads.length - 1; smallest != null && index >= 0; index--) {
             if (smallest.equals(heads[index])) {
+                oldestLayer = index;
                 advance(index);
             }
         }
         return smallest;
+    }
+
+    /** Returns the index of the first layer that listed the last name. */
+    int getOldestLayer() {
+        return oldestLayer;
     }
 
     private void advance(int index) {

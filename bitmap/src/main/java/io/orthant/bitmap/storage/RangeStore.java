@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,10 +53,10 @@ public final class RangeStore {
         if (files.size() > TagCursor.MAX_LAYERS - 2) {
             throw new IllegalArgumentException("too many segment files: " + files.size());
         }
-        return new RangeStore(interval, files, Delta.EMPTY);
+        return new RangeStore(interval, files, new Delta());
     }
 
-    /** Applies a batch whose IDs lie inside the range. If this throws, the store is unchanged. */
+    /** Applies a batch whose IDs lie inside the range. If this throws, the store must be discarded. */
     public void apply(UpdateBatch batch) {
         try (DeltaWriter writer = new DeltaWriter(version)) {
             writer.apply(batch);
@@ -88,9 +89,10 @@ public final class RangeStore {
         }
         IdInterval left = new IdInterval(interval.firstId(), atId - 1);
         IdInterval right = new IdInterval(atId, interval.lastId());
-        RangeStore other = new RangeStore(right, files, mergeDeltas().slice(right));
-        List<Delta> deltas =
-                listDeltas().stream().map(delta -> delta.slice(left)).toList();
+        RangeStore other = new RangeStore(right, files, mergeDeltas(right, List.of(new Delta()), listDeltas()));
+        List<Delta> deltas = new ArrayList<>(listDeltas());
+        Delta whole = deltas.set(deltas.size() - 1, new Delta());
+        deltas.set(deltas.size() - 1, mergeDeltas(left, deltas, List.of(whole)));
         version = createVersion(left, files, deltas);
         sharedFileShare = computeSharedFileShare(left, files);
         return other;
@@ -126,7 +128,7 @@ public final class RangeStore {
 
     /** Returns whether the files hold deleted users, dropped tags or the other half of a split, or a large delta. */
     public boolean needsCompaction() {
-        return Arrays.stream(version.layers).anyMatch(Layer::hasTombstones)
+        return version.hasTombstones()
                 || files.stream().anyMatch(file -> file.exceeds(version.getInterval()))
                 || exceedsBaseFile(getDeltaFileBytes(), COMPACTION_DELTA_RATIO);
     }
@@ -145,7 +147,7 @@ public final class RangeStore {
                 || exceedsBaseFile(getDeltaFileBytes() + getDeltaBytes(), MAX_DELTA_RATIO);
         runningCheckpoint = new Checkpoint(version, isCompaction ? List.of() : List.of(files.getFirst()));
         version =
-                createVersion(version.getInterval(), files, List.of(listDeltas().getLast(), Delta.EMPTY));
+                createVersion(version.getInterval(), files, List.of(listDeltas().getLast(), new Delta()));
         return runningCheckpoint;
     }
 
@@ -162,8 +164,9 @@ public final class RangeStore {
 
     /** Gives up a checkpoint; the next one includes its changes. */
     public void abortCheckpoint(Checkpoint checkpoint) {
-        Delta merged = mergeDeltas();
         endCheckpoint(checkpoint);
+        List<Delta> deltas = listDeltas();
+        Delta merged = mergeDeltas(version.getInterval(), deltas.subList(0, 1), deltas.subList(1, 2));
         version = createVersion(version.getInterval(), files, List.of(merged));
     }
 
@@ -180,14 +183,11 @@ public final class RangeStore {
                 .toList();
     }
 
-    private Delta mergeDeltas() {
-        List<Delta> deltas = listDeltas();
-        if (deltas.size() == 1) {
-            return deltas.getFirst();
-        }
-        try (DeltaWriter writer = new DeltaWriter(createVersion(version.getInterval(), files, deltas.subList(0, 1)))) {
-            writer.absorb(deltas.getLast());
-            return (Delta) writer.finish().layers[files.size()];
+    /** Applies the changes of {@code sources} inside {@code interval} to the last of {@code targets}, and returns it. */
+    private Delta mergeDeltas(IdInterval interval, List<Delta> targets, List<Delta> sources) {
+        try (DeltaWriter writer = new DeltaWriter(createVersion(interval, files, targets))) {
+            sources.forEach(writer::absorb);
+            return (Delta) writer.finish().layers[files.size() + targets.size() - 1];
         }
     }
 

@@ -3,7 +3,6 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Scratch;
 import java.lang.ref.Reference;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -31,7 +30,17 @@ public final class RangeVersion {
     }
 
     public boolean hasTag(TagKey key) {
-        return hasTag(layers, key);
+        // Without tombstones any layer may answer, and the base file usually does.
+        if (!hasTombstones() && layers[0].findState(key) == TagState.REPLACED) {
+            return true;
+        }
+        for (int index = layers.length - 1; index >= 0; index--) {
+            TagState state = layers[index].findState(key);
+            if (state != null && state != TagState.REDUCED) {
+                return state != TagState.DROPPED;
+            }
+        }
+        return false;
     }
 
     public boolean hasTagWithPrefix(String prefix) {
@@ -47,14 +56,15 @@ public final class RangeVersion {
     public Stream<TagKey> streamTags(String prefix, @Nullable String fromTag) {
         TagKey prefixKey = TagKey.of(prefix);
         TagKey from = fromTag == null ? prefixKey : Collections.max(List.of(prefixKey, TagKey.of(fromTag)));
-        NameMerger names = new NameMerger(List.of(layers), layer -> layer.listNames(from));
-        boolean mayHaveDroppedTags = Arrays.stream(layers).anyMatch(Layer::hasTombstones);
+        NameMerger names = new NameMerger(List.of(layers), from);
+        boolean mayHaveDroppedTags = hasTombstones();
         return Stream.iterate(
                         names.readNext(),
                         key -> key != null && !key.isInternal() && key.startsWith(prefixKey),
                         _ -> names.readNext())
                 .map(Objects::requireNonNull)
-                .filter(key -> !mayHaveDroppedTags || hasTag(key));
+                .filter(key ->
+                        (!mayHaveDroppedTags && layers[names.getOldestLayer()] instanceof SegmentFile) || hasTag(key));
     }
 
     /** Overlaps the cache misses of opening cursors on {@code keys}. The result means nothing, but must be consumed. */
@@ -110,11 +120,10 @@ public final class RangeVersion {
         return byteCount;
     }
 
-    static boolean hasTag(Layer[] layers, TagKey key) {
-        for (int index = layers.length - 1; index >= 0; index--) {
-            TagState state = layers[index].findState(key);
-            if (state != null) {
-                return state != TagState.DROPPED;
+    boolean hasTombstones() {
+        for (Layer layer : layers) {
+            if (layer.hasTombstones()) {
+                return true;
             }
         }
         return false;

@@ -8,6 +8,7 @@ import static io.orthant.bitmap.storage.SegmentFormat.RECORD_NAME;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.ValueLists;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -23,7 +24,11 @@ public final class SegmentFile extends Layer {
     /** Checksummed at a time, since the JVM cannot reach a safepoint meanwhile. */
     private static final int CHECKSUM_STEP_BYTES = 1 << 20;
 
+    /** Half a cache line of slots, which holds most tags. */
     private static final int PREFETCH_PROBE_COUNT = 4;
+
+    /** The header and directory of a record with 16 chunks, and the first payloads. */
+    private static final int PREFETCH_BYTES = 256;
 
     private static final TagState[] STATES = TagState.values();
 
@@ -31,6 +36,9 @@ public final class SegmentFile extends Layer {
     private final MemorySegment content;
     private final long start;
     private final long recordsEnd;
+    /** Leaves room for copying a list in whole vectors. */
+    private final long payloadLimit;
+
     private final long slots;
     private final int tagCount;
     private final int slotCount;
@@ -51,7 +59,8 @@ public final class SegmentFile extends Layer {
         slotCount = SegmentFormat.getSlotCount(tagCount);
         slots = footer - (long) slotCount * Long.BYTES;
         recordsEnd = slots - (long) tagCount * Integer.BYTES;
-        if (tagCount < 0 || slotCount < 0 || recordsEnd < start + HEADER_BYTES + SegmentFormat.RECORDS_PADDING_BYTES) {
+        payloadLimit = Math.min(recordsEnd, footer + FOOTER_BYTES - ValueLists.OVERRUN_BYTES);
+        if (tagCount < 0 || slotCount < 0 || recordsEnd < start + HEADER_BYTES) {
             throw new CorruptSegmentException(name, "tagCount " + tagCount + " does not fit its size");
         }
     }
@@ -129,7 +138,7 @@ public final class SegmentFile extends Layer {
 
     /** Reads are unchecked, so an offset that was damaged after {@link #open} must not lead outside the mapping. */
     void checkEnd(long endAddress) {
-        if (endAddress > recordsEnd - SegmentFormat.RECORDS_PADDING_BYTES) {
+        if (endAddress > payloadLimit) {
             throw createDamageError();
         }
     }
@@ -164,21 +173,9 @@ public final class SegmentFile extends Layer {
 
     @Override
     Iterator<TagKey> listNames(TagKey from) {
-        int low = 0;
-        for (int high = tagCount; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (readKey(middle).compareTo(from) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return IntStream.range(low, tagCount).mapToObj(this::readKey).iterator();
-    }
-
-    @Override
-    Iterator<TagKey> listAllNames() {
-        return listNames(TagKey.of(""));
+        return IntStream.range(from.findPosition(0, tagCount, this::readKey), tagCount)
+                .mapToObj(this::readKey)
+                .iterator();
     }
 
     @Override
@@ -196,9 +193,8 @@ public final class SegmentFile extends Layer {
                 storedOffset |= (int) (entry & (((entry >>> 32) ^ Integer.toUnsignedLong(key.hash)) - 1) >> 63);
             }
             long record = start + Integer.toUnsignedLong(storedOffset) * RECORD_ALIGNMENT;
-            record = Math.min(record, recordsEnd - SegmentFormat.RECORDS_PADDING_BYTES);
-            for (int offset = 0; offset < SegmentFormat.RECORDS_PADDING_BYTES; offset += Bitsets.ALIGNMENT) {
-                sum += Memory.getByte(record + offset);
+            for (int offset = 0; offset < PREFETCH_BYTES; offset += Bitsets.ALIGNMENT) {
+                sum += Memory.getByte(Math.min(record + offset, recordsEnd));
             }
         }
         return sum;

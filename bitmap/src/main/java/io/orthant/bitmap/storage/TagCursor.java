@@ -45,7 +45,6 @@ public final class TagCursor {
     private int maskingLayers;
     private int removeCount;
 
-    private char[] removes = Edits.NONE.clone();
     private byte[] savedBits = new byte[1];
 
     public TagCursor(Scratch scratch) {
@@ -62,18 +61,20 @@ public final class TagCursor {
         tagLayers = 0;
         deletingLayers = 0;
         isReplaced = false;
+        boolean exists = false;
         for (int layer = layers.length - 1; layer >= 0 && !isReplaced; layer--) {
             cursors = provideCursor(cursors, layers, layer);
             TagState state = cursors[layer].open(layers[layer], key);
             isReplaced = state == TagState.REPLACED || state == TagState.DROPPED;
             tagLayers |= state == null || state == TagState.DROPPED ? 0 : 1 << layer;
+            exists |= state == TagState.EDITED || state == TagState.REPLACED;
             if (layers[layer].hasDeletedUsers()) {
                 deletedUsers = provideCursor(deletedUsers, layers, layer);
                 deletedUsers[layer].open(layers[layer], TagKey.DELETED_USERS);
                 deletingLayers |= 1 << layer;
             }
         }
-        return tagLayers != 0;
+        return exists;
     }
 
     /** Releases the version, so that an idle cursor does not keep old files mapped. */
@@ -171,9 +172,7 @@ public final class TagCursor {
 
     public void finishCopy(long target) {
         for (int layers = editLayers; layers != 0; layers &= layers - 1) {
-            LayerCursor cursor = cursors[getLowest(layers)];
-            cursor.clearRemoves(target);
-            cursor.scatterAdds(target);
+            cursors[getLowest(layers)].applyEdits(target);
         }
     }
 
@@ -331,29 +330,25 @@ public final class TagCursor {
         if (removeCount == 0) {
             return;
         }
-        if (removeCount > removes.length) {
-            removes = new char[2 * removeCount];
-            savedBits = new byte[removes.length];
+        if (removeCount >= savedBits.length) {
+            savedBits = new byte[2 * removeCount];
         }
         int offset = 0;
         for (int layers = editLayers; layers != 0; layers &= layers - 1) {
             LayerCursor cursor = cursors[getLowest(layers)];
-            cursor.copyRemoves(removes, offset);
-            offset += cursor.removeCount;
-        }
-        for (int index = 0; index < removeCount; index++) {
-            savedBits[index] = (byte) Bitsets.getBit(bitset, removes[index]);
+            if (cursor.removeCount > 0) {
+                cursor.saveBits(bitset, savedBits, offset);
+                offset += cursor.removeCount;
+            }
         }
     }
 
     private void applyEdits(long bitset) {
-        int index = 0;
+        int offset = 0;
         for (int layers = editLayers; layers != 0; layers &= layers - 1) {
             LayerCursor cursor = cursors[getLowest(layers)];
-            for (int end = index + cursor.removeCount; index < end; index++) {
-                Bitsets.putBit(bitset, removes[index], savedBits[index]);
-            }
-            cursor.scatterAdds(bitset);
+            cursor.applyEdits(bitset, savedBits, offset);
+            offset += cursor.removeCount;
         }
     }
 

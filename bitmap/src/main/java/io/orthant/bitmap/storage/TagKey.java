@@ -3,6 +3,7 @@ package io.orthant.bitmap.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A tag name in UTF-8 with its hash, prepared once for lookups in many ranges. Ordered by code point. */
@@ -35,6 +36,20 @@ public final class TagKey implements Comparable<TagKey> {
     boolean startsWith(TagKey prefix) {
         int length = prefix.name.length;
         return name.length >= length && Arrays.equals(name, 0, length, prefix.name, 0, length);
+    }
+
+    /** Returns the first index in {@code [from, to)} of ascending {@code keys} whose key is at least this one. */
+    int findPosition(int from, int to, IntFunction<TagKey> keys) {
+        int low = from;
+        for (int high = to; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (keys.apply(middle).compareTo(this) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     @Override

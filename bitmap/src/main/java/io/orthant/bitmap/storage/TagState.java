@@ -7,5 +7,7 @@ enum TagState {
     /** The tag exists, and the layers below do not count. */
     REPLACED,
     /** The tag does not exist, whatever the layers below hold. */
-    DROPPED
+    DROPPED,
+    /** On the heap only: like EDITED, but with only removes, so the layers below say whether the tag exists. */
+    REDUCED
 }
