@@ -102,8 +102,12 @@ final class PartitionWriter {
         return pairCount;
     }
 
+    /** Encodes on another thread, because it costs about as much as the decoding that limits the consumer's. */
     private CompletableFuture<Long> sendRequest() {
-        return sender.sendUpdates(requestUpdates, producerId, requestLastOffset);
+        List<Update> updates = requestUpdates;
+        long sequence = requestLastOffset;
+        return CompletableFuture.completedFuture(updates)
+                .thenComposeAsync(_ -> sender.sendUpdates(updates, producerId, sequence));
     }
 
     private void takeRequest() {

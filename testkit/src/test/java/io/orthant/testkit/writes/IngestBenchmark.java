@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,13 @@ class IngestBenchmark {
                 .parallel()
                 .mapToObj(this::generateBundle)
                 .toList();
-        long pairCount = measureRate("first load of bundles", () -> importInParallel(client, bundles));
+        long pairCount = measureRate(
+                "first load of bundles",
+                () -> runInParallel(
+                        CONNECTION_COUNT,
+                        bundles.size(),
+                        index -> client.importData(
+                                ImportFormat.BUNDLE, null, false, new ByteArrayInputStream(bundles.get(index)))));
         assertThat(sumTagCounts(client, Dataset.TAG_PREFIX)).isEqualTo(pairCount);
         System.out.println("ranges after the first load: " + client.getRanges().size());
     }
@@ -115,11 +122,11 @@ class IngestBenchmark {
         ByteBuffer body = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
         bitmap.serialize(body);
         measureRate(
-                "roaring32, 10 files in sequence",
-                () -> IntStream.range(0, 10)
-                        .mapToLong(index ->
-                                client.importData(ImportFormat.ROARING32, tag + "-" + index, false, body.array()))
-                        .sum());
+                "roaring32, 80 files, 8 at a time",
+                () -> runInParallel(
+                        8,
+                        80,
+                        index -> client.importData(ImportFormat.ROARING32, tag + "-" + index, false, body.array())));
         assertThat(client.count(tag + "-9")).isEqualTo(bitmap.getLongCardinality());
     }
 
@@ -191,12 +198,11 @@ class IngestBenchmark {
         return bytes.toByteArray();
     }
 
-    private static long importInParallel(OrthantClient client, List<byte[]> bundles) throws Exception {
-        try (ExecutorService connections = Executors.newFixedThreadPool(CONNECTION_COUNT)) {
+    private static long runInParallel(int threadCount, int taskCount, IntToLongFunction task) throws Exception {
+        try (ExecutorService connections = Executors.newFixedThreadPool(threadCount)) {
             long pairCount = 0;
-            for (Future<Long> result : bundles.stream()
-                    .map(bundle -> connections.submit(() ->
-                            client.importData(ImportFormat.BUNDLE, null, false, new ByteArrayInputStream(bundle))))
+            for (Future<Long> result : IntStream.range(0, taskCount)
+                    .mapToObj(index -> connections.submit(() -> task.applyAsLong(index)))
                     .toList()) {
                 pairCount += result.get();
             }

@@ -1,0 +1,23 @@
+# Backup and restore
+
+## Logical content, not segment files
+
+Copying segment files would be the fastest backup, but they lack the delta, hold bytes of the other half of a split and of
+deleted users, and tie a backup to the storage format. A backup file is a sequence of update batches instead. A restore is
+then an ordinary write, so it works for any cluster size and range bounds. Only this design was built.
+
+Freshness reuses the read path: one read pins a version per range under the usual rules, and the node that holds the pin
+writes the file.
+
+## A worker that was given up may still run
+
+A paused node can resume after its file was restored by another node and after clients have started to write. Its
+additions would then undo their removals. Timeouts only make that unlikely. So each file is restored under one producer
+ID, with the batch's number as the sequence, by every attempt; the ranges drop whatever the late worker sends. The same
+sequences let a repeated restore skip what is done.
+
+## Checking a restore
+
+Range bounds differ between the clusters, so digests per range cannot be compared. The manifest holds sums instead: known
+users, pairs, and each tag's count times a hash of its name. These detect a missing or doubled file, batch or tag. They would not
+detect an ID changed into another; the files' SHA-256 covers that up to the point where the write path takes over.

@@ -1,0 +1,48 @@
+# Import
+
+## Validating before applying
+
+An invalid import of up to 64 MiB must change nothing, also with many imports on a 256 MiB heap. Buffering the body does
+not fit, and spooling it means parsing twice. The importer parses once and spools the encoded batches: 4 MiB on the heap, the
+rest in a file. The same delay shows where the data is dense, so placement can cut ranges while they are empty. The price is
+that the first 64 MiB are parsed and sent one after the other.
+
+The first version kept staging in steps of 32 MiB after that, so parsing and sending never overlapped. Now only data for
+intervals that placement has not heard of is held back.
+
+RoaringBitmap's reader needs the whole bitmap on the heap, so `RoaringReader` reads container by container. Array and bitset
+containers have the layout of `IdSet` blocks and are copied after validation.
+
+## CSV speed
+
+One thread, 10 million rows of the update workload with 60,000 tags, reader and batching only, on a shared machine:
+
+| Version | Million rows/s |
+|---|---|
+| `HashMap<String, rows>` with an array per tag, FastCSV's strict parser | 2.7, 3.5, 3.0, 3.2 |
+| The same with its relaxed parser, which accepts `1, "a"` | 3.0, 3.5, 3.3, 3.4 |
+| Flat tag table and a counting sort, relaxed parser | 3.7 to 5.4 in eight runs, median 4.6 |
+
+The guess was that the relaxed parser is slower, so the first version chose a parser by inspecting the input. It is not
+slower here, and that code is gone. The profile showed the real cost: a third of the samples were cache misses in the map and the
+per-tag arrays.
+
+## Libraries that skip input silently
+
+Both were found by reading their source, and both have a test.
+
+- FastCSV closes an open quote at the end of the input without an error. A stray quote in an ignored column would swallow
+  all later rows. The reader appends a marker line and fails if it does not come back as a row.
+- `GZIPInputStream` ends normally when the header of a later member is damaged. The importer checks that the body ends with
+  the size of the last member that was read.
+
+A strict UTF-8 decoder fails at its read-ahead position, not at the row. Decoding with replacement and looking for U+FFFD in the
+fields that are used gives the exact line, and tolerates another encoding in ignored columns.
+
+## Errors of a partial import
+
+`failed_ranges` promises that the rest of a request is durable. The first version passed on those of the failed batch,
+although later batches were never sent. An import of several batches now reports all IDs as `unknown`.
+
+Running variants of sample files through the importer showed that an empty file with `mode=replace` emptied the tag. That
+is what a failed export leaves, so it is refused.
