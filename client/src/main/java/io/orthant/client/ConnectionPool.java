@@ -11,12 +11,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateException;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
@@ -131,10 +133,21 @@ final class ConnectionPool implements AutoCloseable {
         return handler;
     }
 
+    private static String describeConnectFailure(@Nullable Throwable cause) {
+        if (cause == null) {
+            return "the client is closed";
+        }
+        if (cause instanceof NotSslRecordException) {
+            return "the server does not use TLS";
+        }
+        String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        return cause.getCause() instanceof CertificateException
+                ? "its certificate is not trusted; check the CA file and the host name (" + message + ")"
+                : message;
+    }
+
     private static OrthantException createConnectFailure(URI url, @Nullable Throwable cause) {
-        String reason = cause == null
-                ? "the client is closed"
-                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        String reason = describeConnectFailure(cause);
         return new OrthantException(
                 ErrorCode.TRANSPORT,
                 "cannot connect to " + url + ": " + reason,

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,7 +51,7 @@ public final class ExportCommand implements Callable<Integer> {
         }
         try (OrthantClient client = connection.connect()) {
             Export export = client.export(expression, query.toOptions());
-            if (file == null || file.toString().equals("-")) {
+            if (file == null || Set.of("-", "/dev/stdout").contains(file.toString())) {
                 export.writeTo(Terminal.openOutput(), format);
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {
                 // A rename would replace the device or pipe.

@@ -149,6 +149,9 @@ public final class BulkImport {
             return sourcePairCount;
         } catch (OrthantException e) {
             readBytes.addAndGet(-sourceBytes.get());
+            if (settings.tag() == null && e.getDetail().contains("found no header")) {
+                throw new OrthantException(e.getCode(), e.getDetail() + "; for a list of IDs, pass --tag", e);
+            }
             throw e;
         }
     }
