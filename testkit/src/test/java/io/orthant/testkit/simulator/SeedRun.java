@@ -31,7 +31,7 @@ final class SeedRun {
         random = new SplittableRandom(~seed);
         // A small heap makes checkpoints, log trimming and therefore snapshots frequent.
         settings = new SimulatedCluster.Settings(
-                3 + random.nextInt(3),
+                random.nextInt(32) == 0 ? 1 + random.nextInt(2) : 3 + random.nextInt(3),
                 HEAP_BYTES[random.nextInt(HEAP_BYTES.length)],
                 random.nextBoolean() ? 512 : PlacementOptions.DEFAULT_RANGE_BYTES,
                 random.nextInt(3) == 0,
@@ -65,20 +65,22 @@ final class SeedRun {
                 statistics,
                 faults::handleAcknowledgement);
         workload.start();
-        if (maxLatencyNanos <= MAX_AVAILABILITY_LATENCY_NANOS && random.nextBoolean()) {
+        // With fewer than three nodes, no range tolerates the loss of one.
+        boolean isRedundant = settings.nodeCount() >= 3;
+        if (isRedundant && maxLatencyNanos <= MAX_AVAILABILITY_LATENCY_NANOS && random.nextBoolean()) {
             runForUpTo(3);
             tracePhase("one fault");
             new AvailabilityCheck(cluster, clients, random).checkCountsDuringOneFault();
         }
         faults.start();
         runForUpTo(6);
-        if (random.nextInt(64) == 0) {
+        if (isRedundant && random.nextInt(64) == 0) {
             outlastFailureDetection(faults);
         }
         if (random.nextInt(16) == 0) {
             copyAllDisks(faults, workload);
         }
-        for (int round = random.nextInt(3); round > 0; round--) {
+        for (int round = isRedundant ? random.nextInt(3) : 0; round > 0; round--) {
             injectStateLoss(faults, workload);
         }
         runForUpTo(6);

@@ -36,6 +36,9 @@ final class SimulatedCluster {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** The timeout of {@code init} starts only after the node has asked its seeds for an existing cluster. */
+    private static final Duration SEED_CHECK_ALLOWANCE = Duration.ofSeconds(10);
+
     private final Simulation simulation;
     private final Map<String, SimulatedNode> nodesById = new HashMap<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -98,7 +101,7 @@ final class SimulatedCluster {
         nodes.getFirst()
                 .sendRequest(
                         "init",
-                        timeout,
+                        timeout.plus(SEED_CHECK_ALLOWANCE),
                         core -> core.getAdmin().initialize(nodes.size(), timeout),
                         (_, _) -> reply.complete(null));
         return reply;
