@@ -134,16 +134,20 @@ final class Membership {
         return selected;
     }
 
+    /** A node that joins in a cluster's first moments can receive the route before any member's address. */
     private boolean knowsSystemRange() {
-        return directory.getRoutes().findSystemRoute() != null;
+        Route route = directory.getRoutes().findSystemRoute();
+        return route != null
+                && route.descriptor().configuration().members().stream()
+                        .anyMatch(member -> directory.findMember(member.nodeId()) != null);
     }
 
     /** Ends once founding has finished, or this node has joined a finished cluster. */
     private void contactSeeds() {
-        if (hasJoined() && knowsSystemRange() && directory.isFounded()) {
+        boolean isMember = hasJoined() && knowsSystemRange();
+        if (isMember && directory.isFounded()) {
             return;
         }
-        boolean isMember = hasJoined() && knowsSystemRange();
         for (String address : selectSeeds()) {
             if (!isMember) {
                 requestJoin(address);
@@ -242,7 +246,7 @@ final class Membership {
         boolean hasWaited = check.silentSeeds.isEmpty() || environment.loop().getNanoTime() - check.deadlineNanos >= 0;
         if (directory.isFounded()) {
             endSeedCheck(check, createConflict("a seed"));
-        } else if (hasJoined() && knowsSystemRange()) {
+        } else if (hasJoined() && directory.getRoutes().findSystemRoute() != null) {
             endSeedCheck(check, null);
         } else if (hasWaited && !isSavingIdentity && replicas.isStarted()) {
             Runnable createRanges = () -> replicas.foundCluster(() -> endSeedCheck(check, null));
