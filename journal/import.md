@@ -46,3 +46,12 @@ although later batches were never sent. An import of several batches now reports
 
 Running variants of sample files through the importer showed that an empty file with `mode=replace` emptied the tag. That
 is what a failed export leaves, so it is refused.
+
+## Isolated IDs on a small heap
+
+Importing 1.5 million random 63-bit IDs, a 30 MB file, ended all three nodes of a cluster with 256 MiB heaps. They encode to
+15 MB, which is what every budget counted, but the delta held 183 MB for them, about 120 bytes per new chunk. Backpressure
+saw that only after the entries were applied. A bulk request is now charged 128 bytes per distinct chunk before it is sent.
+
+A replace of 360 million dense IDs in an empty cluster was refused on that heap, because one range would have received a
+49 MB entry. The importer now splits a range whose share is too large.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orthant.bitmap.IdInterval;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class UpdateBatch {
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final Kind[] KINDS = Kind.values();
 
+    /** Covers 500 million consecutive IDs. */
+    private static final int CHUNK_CACHE_SIZE = 8192;
+
     private final byte[] bytes;
 
     private UpdateBatch(byte[] bytes) {
@@ -72,6 +76,29 @@ public final class UpdateBatch {
 
     public Cursor openCursor() {
         return new Cursor(bytes);
+    }
+
+    /** Returns the number of different chunks that the updates touch. */
+    public int countDistinctChunks() {
+        // A small cache removes the repetitions of dense IDs, so that only isolated ones are sorted.
+        long[] recent = new long[CHUNK_CACHE_SIZE];
+        Arrays.fill(recent, -1);
+        LongStream.Builder candidates = LongStream.builder();
+        for (Cursor cursor = openCursor(); cursor.next(); ) {
+            for (IdSet.Cursor ids = cursor.getIds(); ids.next(); ) {
+                int slot = (int) ids.getChunkIndex() & (CHUNK_CACHE_SIZE - 1);
+                if (recent[slot] != ids.getChunkIndex()) {
+                    recent[slot] = ids.getChunkIndex();
+                    candidates.add(ids.getChunkIndex());
+                }
+            }
+        }
+        long[] sorted = candidates.build().sorted().toArray();
+        int count = 0;
+        for (int index = 0; index < sorted.length; index++) {
+            count += index == 0 || sorted[index] != sorted[index - 1] ? 1 : 0;
+        }
+        return count;
     }
 
     /** Throws {@link IllegalArgumentException} unless all updates are complete and their chunks in {@code bounds}. */

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ public final class Importer {
     private final WriteCoordinator writes;
     private final ClusterAdmin admin;
     private final Semaphore permits;
-    private final Lock largeReplaceLock = new ReentrantLock();
+    private final TagReplacer.Context replaceContext;
     private final AtomicLong nextImportId = new AtomicLong();
 
     /** Deletes the temporary files that a crash left behind. */
@@ -46,6 +45,7 @@ public final class Importer {
         this.environment = environment;
         this.writes = writes;
         this.admin = admin;
+        replaceContext = new TagReplacer.Context(writes, admin, new ReentrantLock(), environment.heapBytes());
         permits = new Semaphore(Math.clamp(environment.heapBytes() / HEAP_DIVISOR / BYTES_PER_IMPORT, 1, 32), true);
         try {
             for (String name : environment.disk().listFiles(BatchSpool.FILE_PREFIX)) {
@@ -72,12 +72,11 @@ public final class Importer {
                 return sender.finishImport();
             }
             try (TagReplacer replacer = new TagReplacer(
+                    replaceContext,
                     Objects.requireNonNull(tag),
                     isRoaring(options.format()),
-                    writes,
                     sender,
-                    largeReplaceLock,
-                    environment.heapBytes())) {
+                    options.timeout())) {
                 readBody(countedBody, options.format(), tag, replacer);
                 if (countedBody.getByteCount() == 0) {
                     throw new InvalidImportException(

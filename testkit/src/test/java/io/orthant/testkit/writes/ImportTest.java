@@ -21,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -93,6 +95,29 @@ class ImportTest {
                 .hasMessageContaining("the input is empty");
         client.importData(ImportFormat.ROARING32, "parity", true, serializeBitmap(new RoaringBitmap()));
         assertThat(client.count("parity")).isZero();
+    }
+
+    @Test
+    void replaceSplitsARangeWhoseNewMembersExceedOneEntry() {
+        RoaringBitmap bitmap = generateEveryOtherId(0, 200_000_000);
+
+        client.importData(ImportFormat.ROARING32, "huge", true, serializeBitmap(bitmap));
+
+        assertThat(client.count("huge")).isEqualTo(bitmap.getLongCardinality());
+    }
+
+    @Test
+    void isolatedIdsDoNotExhaustTheHeap() {
+        long[] userIds =
+                new SplittableRandom(1).longs(1_500_000, 0, Long.MAX_VALUE).toArray();
+        String text = Arrays.stream(userIds).mapToObj(Long::toString).collect(Collectors.joining("\n"));
+
+        client.importData(ImportFormat.IDS, "hashed", false, text.getBytes(UTF_8));
+
+        assertThatThrownBy(() -> client.update(List.of(Update.add("hashed", Arrays.copyOf(userIds, 1_000_000)))))
+                .hasMessageContaining("limit_exceeded");
+        assertThat(client.count("hashed")).isEqualTo(userIds.length);
+        assertThat(cluster.findProcesses()).hasSize(3);
     }
 
     @Test

@@ -104,8 +104,7 @@ class IngestBenchmark {
                 () -> runInParallel(
                         CONNECTION_COUNT,
                         bundles.size(),
-                        index -> client.importData(
-                                ImportFormat.BUNDLE, null, false, new ByteArrayInputStream(bundles.get(index)))));
+                        index -> client.importData(ImportFormat.BUNDLE, null, false, bundles.get(index))));
         assertThat(sumTagCounts(client, Dataset.TAG_PREFIX)).isEqualTo(pairCount);
         System.out.println("ranges after the first load: " + client.getRanges().size());
     }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.write;
 
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.Operation;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -29,20 +30,31 @@ final class WriteBudget {
         };
     }
 
+    /**
+     * Returns what {@code operation} counts against the budget. A bulk operation also pays for the heap of its chunks on the
+     * replicas, which exceeds the encoded size tenfold for isolated IDs; that takes a pass over it.
+     */
+    static long computeCharge(Operation operation) {
+        long charge = (long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES;
+        if (operation instanceof Operation.Update(byte[] batch) && batch.length > BULK_BYTES) {
+            charge += (long) UpdateBatch.wrap(batch).countDistinctChunks() * WriteCoordinator.HEAP_BYTES_PER_CHUNK;
+        }
+        return charge;
+    }
+
     /** Bulk requests leave half of the budget to small ones. A request above the limit is admitted once load is low. */
-    boolean tryReserve(Operation operation) {
-        int byteCount = getByteCount(operation);
-        long charge = (long) byteCount + REQUEST_OVERHEAD_BYTES;
+    boolean tryReserve(long charge) {
         long before = reservedBytes.getAndAdd(charge);
-        if (before < limitBytes / 8 || before + charge <= (byteCount > BULK_BYTES ? limitBytes / 2 : limitBytes)) {
+        boolean isBulk = charge > BULK_BYTES + REQUEST_OVERHEAD_BYTES;
+        if (before < limitBytes / 8 || before + charge <= (isBulk ? limitBytes / 2 : limitBytes)) {
             return true;
         }
-        reservedBytes.addAndGet(-charge);
+        release(charge);
         return false;
     }
 
-    void release(Operation operation) {
-        reservedBytes.addAndGet(-((long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES));
+    void release(long charge) {
+        reservedBytes.addAndGet(-charge);
     }
 
     long getReservedBytes() {

@@ -24,6 +24,12 @@ public final class WriteCoordinator {
     /** A part becomes one message and one log entry, and this is their limit. */
     public static final int MAX_BATCH_BYTES = 64 << 20;
 
+    /** What a replica's delta takes for a chunk that it did not hold before (journal/import.md). */
+    public static final int HEAP_BYTES_PER_CHUNK = 128;
+
+    /** Admits the API's largest request, a million isolated IDs, from a heap of 512 MiB. */
+    private static final int MAX_REQUEST_HEAP_DIVISOR = 3;
+
     private final Environment environment;
     private final ClusterView view;
     private final WriteBudget budget;
@@ -111,7 +117,14 @@ public final class WriteCoordinator {
     }
 
     private CompletableFuture<Long> submit(Operation operation, IdInterval interval, WriteOptions options) {
-        if (!budget.tryReserve(operation)) {
+        long charge = WriteBudget.computeCharge(operation);
+        if (charge > environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR) {
+            return CompletableFuture.failedFuture(new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "applying the request needs about " + charge + " bytes, and the limit for this heap is "
+                            + environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR + "; send fewer pairs per request"));
+        }
+        if (!budget.tryReserve(charge)) {
             return CompletableFuture.failedFuture(createOverloadError(budget.getReservedBytes() + " bytes of writes"));
         }
         CompletableFuture<Long> future = new CompletableFuture<>();
@@ -122,13 +135,13 @@ public final class WriteCoordinator {
                     ? producers.acquireProducer()
                     : new ProducerPool.Producer(options.producerId(), options.sequence());
             if (producer == null) {
-                budget.release(operation);
+                budget.release(charge);
                 future.completeExceptionally(createOverloadError("too many writes without a producer_id"));
                 return;
             }
             Write write = new Write(interval, producer.id(), producer.sequence(), operation);
             dispatcher.submitWrite(write, 0, deadlineNanos, result -> {
-                budget.release(operation);
+                budget.release(charge);
                 if (options.producerId() == null) {
                     producers.releaseProducer(producer);
                 }

@@ -117,13 +117,14 @@ final class WriteService {
     }
 
     private void relayWrite(long attemptId, Write write, Relay relay, FrameReplies replies) {
-        if (!budget.tryReserve(write.operation())) {
+        long charge = WriteBudget.computeCharge(write.operation());
+        if (!budget.tryReserve(charge)) {
             replies.addReply(
                     new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)));
             return;
         }
         dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), result -> {
-            budget.release(write.operation());
+            budget.release(charge);
             replies.addReply(new RelayReply(attemptId, result));
         });
     }
