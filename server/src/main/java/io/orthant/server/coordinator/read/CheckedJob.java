@@ -93,17 +93,23 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     }
 
     private static CompletableFuture<List<String>> verifyMissing(ReadContext context, List<Operand> missing) {
-        if (context.options().interval().equals(IdInterval.ALL)) {
-            return rejectUnknown(context, missing);
-        }
-        // Ranges outside the interval get half of the remaining time, so that they cannot make the query fail (P4).
+
+        // Only this job looks every operand up in every range. It gets half of the remaining time, so that ranges
+        // outside the interval cannot make the query fail (P4).
         Job check = new Job(
                 Job.Kind.CHECK_TAGS, missing.stream().map(Operand::toExpression).toList(), missing.size(), Job.NO_PIN);
         return context.withTimeout((context.deadlineNanos() - context.getNanoTime()) / 2)
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
                 .thenCompose(result -> {
                     List<Operand> stillMissing = selectMissing(missing, result);
-                    if (result.status() == JobResult.Status.COMPLETE && !stillMissing.isEmpty()) {
+                    // A query over all IDs has heard from every range, so it has no unverified tags.
+                    boolean isConclusive = result.status() == JobResult.Status.COMPLETE;
+                    if (!isConclusive
+                            && !stillMissing.isEmpty()
+                            && context.options().interval().equals(IdInterval.ALL)) {
+                        throw context.createFailure(result);
+                    }
+                    if (isConclusive && !stillMissing.isEmpty()) {
                         return rejectUnknown(context, stillMissing);
                     }
                     return CompletableFuture.completedFuture(stillMissing.stream()

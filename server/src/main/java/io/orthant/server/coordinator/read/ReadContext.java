@@ -64,9 +64,7 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
                 return result;
             }
             releasePin(job.pinId(), result.tiles());
-            throw result.status() == JobResult.Status.TIMEOUT
-                    ? createTimeout()
-                    : createUnavailable(result.unavailableIntervals());
+            throw createFailure(result);
         });
     }
 
@@ -113,7 +111,11 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
                 ErrorCode.TIMEOUT, "the query did not finish within timeout_ms=" + options.timeoutMillis());
     }
 
-    static OrthantException createUnavailable(List<IdInterval> intervals) {
+    OrthantException createFailure(JobResult result) {
+        if (result.status() == JobResult.Status.TIMEOUT) {
+            return createTimeout();
+        }
+        List<IdInterval> intervals = result.unavailableIntervals();
         String described = intervals.stream()
                 .limit(MAX_DESCRIBED_RANGE_COUNT)
                 .map(IdInterval::toString)

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Drives the limiter with one of nine nodes whose queries a FIFO server completes at one per 3 ms. */
 class AdmissionControlTest {
-    private static final int NODE_COUNT = 9;
+    private static final int CLUSTER_SIZE = 9;
     private static final int SERVICE_MILLIS = 3;
 
     private final AdmissionControl admission = new AdmissionControl(0);
@@ -60,7 +60,7 @@ class AdmissionControlTest {
     }
 
     private void submitQuery() {
-        if (admission.tryAdmit(now, NODE_COUNT)) {
+        if (admission.tryAdmit(now, CLUSTER_SIZE)) {
             startTimes.add(now);
         } else {
             refusedCount++;

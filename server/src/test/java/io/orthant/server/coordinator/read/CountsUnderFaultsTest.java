@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CountsUnderFaultsTest {
     private static final long RANGE_SIZE = 1 << 20;
     private static final int RANGE_COUNT = 6;
-    private static final int NODE_COUNT = 7;
+    private static final int CLUSTER_SIZE = 7;
 
     enum Fault {
         PAUSE,
@@ -96,7 +96,7 @@ class CountsUnderFaultsTest {
     }
 
     private void startCluster(long seed, FanOut fanOut) {
-        cluster = new ReadCluster(seed, NODE_COUNT, fanOut).createRanges(RANGE_COUNT, RANGE_SIZE);
+        cluster = new ReadCluster(seed, CLUSTER_SIZE, fanOut).createRanges(RANGE_COUNT, RANGE_SIZE);
         simulation = cluster.simulation;
         entryNodes = cluster.nodes;
         cluster.addUsers("a");

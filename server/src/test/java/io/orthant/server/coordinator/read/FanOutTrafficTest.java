@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
  * ranges}, {@code rate} and {@code fanouts} give the tables of journal/fan-out.md.
  */
 class FanOutTrafficTest {
-    private static final int NODE_COUNT = Integer.getInteger("nodes", 60);
+    private static final int CLUSTER_SIZE = Integer.getInteger("nodes", 60);
     private static final int RANGE_COUNT = Integer.getInteger("ranges", 60);
     private static final int COUNTS_PER_SECOND = Integer.getInteger("rate", 600);
     private static final long RANGE_SIZE = 1 << 20;
@@ -46,13 +46,13 @@ class FanOutTrafficTest {
             FanOut fanOut = FanOut.valueOf(name);
             Collection<NodeTraffic> traffic = measureTraffic(fanOut);
             if (fanOut == FanOut.AUTOMATIC) {
-                assertThat(getQuantile(traffic, node -> node.peers.size(), 0.5)).isLessThan(NODE_COUNT / 3);
+                assertThat(getQuantile(traffic, node -> node.peers.size(), 0.5)).isLessThan(CLUSTER_SIZE / 3);
             }
         }
     }
 
     private static Collection<NodeTraffic> measureTraffic(FanOut fanOut) {
-        ReadCluster cluster = new ReadCluster(1, NODE_COUNT, fanOut, true);
+        ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, fanOut, true);
         Simulation simulation = cluster.simulation;
         simulation.awaitResult(cluster.nodes
                 .getFirst()
@@ -81,7 +81,7 @@ class FanOutTrafficTest {
         System.out.printf(
                 "%s nodes=%d ranges=%d replica_sets=%d rate=%d: pairs/count=%.1f; per node (median, max): pairs/s=%d, %d; KB/s=%d, %d; peers=%d, %d; p99=%.1f ms%n",
                 fanOut,
-                NODE_COUNT,
+                CLUSTER_SIZE,
                 cluster.listRanges().size(),
                 cluster.listRanges().stream()
                         .map(range -> Set.copyOf(range.getVoterNodeIds()))
@@ -105,7 +105,7 @@ class FanOutTrafficTest {
         for (int index = 0; index < COUNTS_PER_SECOND; index++) {
             long startNanos = simulation.getNanoTime();
             latencies.add(cluster.nodes
-                    .get(simulation.getRandom().nextInt(NODE_COUNT))
+                    .get(simulation.getRandom().nextInt(CLUSTER_SIZE))
                     .queries()
                     .count(EXPRESSION, new ReadOptions(IdInterval.ALL, true, 5_000))
                     .thenApply(response -> {

@@ -11,6 +11,8 @@ import java.util.List;
  * @param leaderTerm the term that the evaluator leads, if it has applied an entry of that term; otherwise 0
  * @param values the values of the jobs, concatenated
  * @param missingOperands the words of a bit set over the jobs' concatenated operands: those that the version lacks
+ *     or that were not looked up
+ * @param costNanos the worker time that it took, divided by the number of workers
  */
 public record Evaluation(
         RangeDescriptor descriptor,
@@ -19,4 +21,5 @@ public record Evaluation(
         long leaderTerm,
         long[] values,
         long[] missingOperands,
-        List<String> tagNames) {}
+        List<String> tagNames,
+        long costNanos) {}

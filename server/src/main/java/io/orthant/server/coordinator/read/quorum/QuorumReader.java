@@ -18,6 +18,7 @@ public final class QuorumReader {
     final FailureDetector detector;
     final HedgePolicy hedgePolicy;
     final Counter retryCounter;
+    final EvaluatorBalancer balancer;
 
     /**
      * By range ID, the node whose evaluation was last accepted after a retry. While a leader is paused, only the follower
@@ -29,6 +30,7 @@ public final class QuorumReader {
         this.view = view;
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         loop = environment.loop();
+        balancer = new EvaluatorBalancer(loop, environment.random());
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");

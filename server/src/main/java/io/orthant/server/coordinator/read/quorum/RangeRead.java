@@ -102,12 +102,16 @@ final class RangeRead {
      * @param hasCandidate whether an evaluation awaits attestations; once a majority has attested, it has failed
      */
     @Nullable
-    String chooseEvaluator(boolean hasCandidate) {
+    String chooseEvaluator(boolean hasCandidate, long now) {
         if (hasAwaited(evaluatorAttempts) || (hasCandidate && !hasMajorityAttested())) {
             return null;
         }
+        String usual = isRetry() ? null : reader.balancer.chooseEvaluator(route, now);
+        if (usual != null && !reader.detector.isSuspected(usual)) {
+            return usual;
+        }
         String leader = route.leaderNodeId();
-        if (!isRetry() && leader != null && !reader.detector.isSuspected(leader)) {
+        if (leader != null && !reader.detector.isSuspected(leader) && getAttemptCount(leader) == 0) {
             return leader;
         }
         List<Member> voters = getConfiguration().getVoters();
@@ -174,11 +178,15 @@ final class RangeRead {
 
     /** Prefers a second attempt on a healthy node to the first on a suspected one. */
     private int getPenalty(Member voter) {
-        int penalty = reader.detector.isSuspected(voter.nodeId()) ? 3 : 0;
+        return (reader.detector.isSuspected(voter.nodeId()) ? 3 : 0) + 2 * getAttemptCount(voter.nodeId());
+    }
+
+    private int getAttemptCount(String nodeId) {
+        int attemptCount = 0;
         for (Attempt attempt : evaluatorAttempts) {
-            penalty += attempt.getNodeId().equals(voter.nodeId()) ? 2 : 0;
+            attemptCount += attempt.getNodeId().equals(nodeId) ? 1 : 0;
         }
-        return penalty;
+        return attemptCount;
     }
 
     private long getAttestedCommitIndex(Member voter) {

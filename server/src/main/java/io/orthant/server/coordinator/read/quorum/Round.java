@@ -102,6 +102,7 @@ final class Round {
         List<IdInterval> unavailable = new ArrayList<>();
         Map<String, FrameDraft> drafts = new LinkedHashMap<>();
         int pieceCount = 0;
+        long now = reader.loop.getNanoTime();
         for (IdInterval gap : tiling.getGaps()) {
             for (Route route : reader.view.getRoutes(gap)) {
                 pieceCount++;
@@ -113,7 +114,7 @@ final class Round {
                     unavailable.add(piece);
                 }
                 if (!read.isBackingOff()) {
-                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty());
+                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), now);
                     assignments.add(new Assignment(read, piece, evaluator));
                     if (evaluator != null) {
                         drafts.computeIfAbsent(evaluator, _ -> new FrameDraft());
@@ -173,6 +174,7 @@ final class Round {
     private void handleResponse(String nodeId, FrameDraft draft, Response response) {
         if (response instanceof Response.FrameResult result) {
             evidence.addReply(nodeId, result.attestations());
+            reader.balancer.recordResult(nodeId, result);
             for (Route route : result.routes()) {
                 reader.view.learnRoute(route.descriptor(), route.leaderNodeId());
             }

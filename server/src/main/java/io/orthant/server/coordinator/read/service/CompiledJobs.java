@@ -12,25 +12,34 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** The jobs of a frame, compiled once for all ranges. Immutable. */
+/** The jobs of a frame, compiled once for all ranges. Any thread may call it. */
 final class CompiledJobs {
 
     private final List<CompiledJob> jobs = new ArrayList<>();
     private final List<Plan> countPlans = new ArrayList<>();
     private final int valueCount;
 
+    /**
+     * An operand that one range of the frame knows is not looked up in the others; if that evaluation is not accepted, a
+     * {@code CHECK_TAGS} job follows. Workers race on this array, which costs at most a lookup.
+     */
+    private final boolean[] isFoundByOperand;
+
     /** The coordinator has validated the expressions. */
     CompiledJobs(List<Job> sourceJobs, PlanCache cache) {
         int totalValueCount = 0;
+        int operandCount = 0;
         for (Job job : sourceJobs) {
             CompiledJob compiled = cache.compileJob(job);
             if (job.kind() == Job.Kind.COUNT) {
                 countPlans.addAll(compiled.plans());
             }
             jobs.add(compiled);
+            operandCount += compiled.operands().size();
             totalValueCount += job.getValueCount();
         }
         valueCount = totalValueCount;
+        isFoundByOperand = new boolean[operandCount];
     }
 
     /** Returns the plans of all {@code COUNT} jobs, which the caller evaluates together with those of other frames. */
@@ -39,7 +48,8 @@ final class CompiledJobs {
     }
 
     /** Evaluates the other jobs; the results of the count plans are in {@code counts} from {@code countOffset} on. */
-    Evaluation createEvaluation(ReadView view, IdInterval interval, long[] counts, int countOffset) {
+    Evaluation createEvaluation(
+            ReadView view, IdInterval interval, long[] counts, int countOffset, long costPerPlanNanos) {
         RangeVersion version = view.data();
         long[] values = new long[valueCount];
         BitSet missingOperands = new BitSet();
@@ -68,7 +78,14 @@ final class CompiledJobs {
             }
             valueIndex += compiled.job().getValueCount();
             for (Operand operand : compiled.operands()) {
-                if (!(operand.isPrefix() ? version.hasTagWithPrefix(operand.name()) : version.hasTag(operand.name()))) {
+                boolean isSkipped =
+                        isFoundByOperand[operandIndex] && compiled.job().kind() != Job.Kind.CHECK_TAGS;
+                if (!isSkipped
+                        && (operand.isPrefix()
+                                ? version.hasTagWithPrefix(operand.name())
+                                : version.hasTag(operand.name()))) {
+                    isFoundByOperand[operandIndex] = true;
+                } else {
                     missingOperands.set(operandIndex);
                 }
                 operandIndex++;
@@ -81,6 +98,7 @@ final class CompiledJobs {
                 view.leaderTerm(),
                 values,
                 missingOperands.toLongArray(),
-                tagNames);
+                tagNames,
+                costPerPlanNanos * countPlans.size());
     }
 }

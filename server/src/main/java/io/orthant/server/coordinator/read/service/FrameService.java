@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Answers frames: attests on the event loop and evaluates on workers. Only the event loop may call it. */
@@ -25,11 +26,19 @@ public final class FrameService {
     /** A backstop behind the coordinators' admission control (I8). */
     private static final int MAX_ACTIVE_JOB_COUNT = 32_768;
 
+    /**
+     * Rule F fails if the other replicas learn of a commit, and attest, after a follower has taken its version. Taking it
+     * a little later costs less than the retry. See journal/evaluator-choice.md.
+     */
+    private static final long FOLLOWER_DELAY_NANOS =
+            TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("orthant.delay", 2_000));
+
     private record Assignment(LocalReplica replica, long minimumIndex) {}
 
     private final Environment environment;
     private final LocalReplicas replicas;
     private final PinTable pins;
+    private final WorkerLoad load;
     private final PlanCache planCache = new PlanCache();
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
@@ -41,6 +50,7 @@ public final class FrameService {
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
+        load = new WorkerLoad(environment);
     }
 
     public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {
@@ -48,7 +58,7 @@ public final class FrameService {
             call.respond(
                     replicas.isStarted()
                             ? new Response.Refusal()
-                            : new Response.FrameResult(List.of(), List.of(), List.of()));
+                            : new Response.FrameResult(List.of(), List.of(), List.of(), 0));
             return;
         }
         List<Attestation> attestations = new ArrayList<>(frame.targets().size());
@@ -78,19 +88,29 @@ public final class FrameService {
             }
         }
         if (evaluators.isEmpty()) {
-            call.respond(new Response.FrameResult(attestations, List.of(), routes));
+            call.respond(new Response.FrameResult(attestations, List.of(), routes, load.getBusyPermille()));
             return;
         }
         activeJobCount += frame.jobs().size();
         FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), planCache, evaluations -> {
             activeJobCount -= frame.jobs().size();
-            call.respond(new Response.FrameResult(attestations, evaluations, routes));
+            call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));
         });
+        List<Runnable> delayedStarts = new ArrayList<>(0);
         for (int index = 0; index < evaluators.size(); index++) {
             FrameWork.Slot slot = new FrameWork.Slot(work, index);
-            LocalReplica replica = evaluators.get(index).replica();
-            replica.awaitView(
-                    evaluators.get(index).minimumIndex(), view -> startEvaluation(frame, slot, replica, view));
+            Assignment assignment = evaluators.get(index);
+            LocalReplica replica = assignment.replica();
+            Runnable start = () ->
+                    replica.awaitView(assignment.minimumIndex(), view -> startEvaluation(frame, slot, replica, view));
+            if (assignment.minimumIndex() == 0 && !replica.isLeader()) {
+                delayedStarts.add(start);
+            } else {
+                start.run();
+            }
+        }
+        if (!delayedStarts.isEmpty()) {
+            environment.loop().schedule(FOLLOWER_DELAY_NANOS, () -> delayedStarts.forEach(Runnable::run));
         }
     }
 
@@ -109,7 +129,7 @@ public final class FrameService {
         boolean isShareable = !frame.isBulk() && pinId == Job.NO_PIN;
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
-            RangeTask task = new RangeTask(environment.loop(), replica, slot, view, interval);
+            RangeTask task = new RangeTask(load, replica, slot, view, interval);
             if (isShareable) {
                 latestTasks.put(rangeId, task);
             }

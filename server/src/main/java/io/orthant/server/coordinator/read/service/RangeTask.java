@@ -5,7 +5,6 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.ReadView;
-import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +18,7 @@ final class RangeTask implements Runnable {
     /** Keeps a task near 10 ms, so that the other ranges of its first frame do not wait long for it. */
     private static final int MAX_JOB_COUNT = 128;
 
-    private final EventLoop loop;
+    private final WorkerLoad load;
     private final LocalReplica replica;
     private final IdInterval interval;
     private final List<FrameWork.Slot> slots = new ArrayList<>(2);
@@ -28,8 +27,8 @@ final class RangeTask implements Runnable {
     /** Null once a worker has taken the task. */
     private @Nullable ReadView view;
 
-    RangeTask(EventLoop loop, LocalReplica replica, FrameWork.Slot slot, ReadView view, IdInterval interval) {
-        this.loop = loop;
+    RangeTask(WorkerLoad load, LocalReplica replica, FrameWork.Slot slot, ReadView view, IdInterval interval) {
+        this.load = load;
         this.replica = replica;
         this.view = view;
         this.interval = interval;
@@ -55,7 +54,7 @@ final class RangeTask implements Runnable {
     @Override
     public void run() {
         ReadView taken = takeView();
-        long startNanos = loop.getNanoTime();
+        long startNanos = load.getNanoTime();
         List<FrameWork.Slot> liveSlots = new ArrayList<>(slots.size());
         List<Plan> plans = new ArrayList<>(jobCount);
         for (FrameWork.Slot slot : slots) {
@@ -69,13 +68,16 @@ final class RangeTask implements Runnable {
         slots.clear();
         long[] counts =
                 plans.isEmpty() ? new long[0] : Evaluator.getForCurrentThread().countAll(plans, taken.data(), interval);
+        long costPerPlanNanos = (load.getNanoTime() - startNanos) / load.getWorkerCount() / Math.max(1, plans.size());
         int countOffset = 0;
         for (FrameWork.Slot slot : liveSlots) {
             CompiledJobs jobs = slot.work().compileJobs();
-            slot.complete(jobs.createEvaluation(taken, interval, counts, countOffset));
+            slot.complete(jobs.createEvaluation(taken, interval, counts, countOffset, costPerPlanNanos));
             countOffset += jobs.getCountPlans().size();
         }
-        replica.recordEvaluation(loop.getNanoTime() - startNanos);
+        long elapsedNanos = load.getNanoTime() - startNanos;
+        replica.recordEvaluation(elapsedNanos);
+        load.addBusyTime(elapsedNanos);
     }
 
     private synchronized ReadView takeView() {

@@ -1,0 +1,116 @@
+package io.orthant.server.coordinator.read.quorum;
+
+import io.orthant.raft.Member;
+import io.orthant.server.coordinator.read.protocol.Evaluation;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.placement.Route;
+import io.orthant.server.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replica that normally evaluates a range: the leader, unless its node is busy and a follower's is less so. A
+ * count waits for the slowest node, and leaders alone balance too coarsely and too slowly. See
+ * journal/evaluator-choice.md.
+ *
+ * <p>A choice stays until it is changed, which keeps caches warm. Each range moves with a probability in proportion to the
+ * imbalance, so the load that moves does not depend on how many coordinators decide at once.
+ */
+final class EvaluatorBalancer {
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Below this utilization queueing costs less than a follower's delay and its occasional retry. */
+    private static final double MIN_BUSY_SHARE = Integer.getInteger("orthant.busy", 20) / 100.0;
+
+    /** Above the noise of a measurement window. */
+    private static final double MARGIN = 0.05;
+
+    /** Moving a half of the difference would equalize two nodes, but several nodes may choose the same target. */
+    private static final double GAIN = 0.3;
+
+    /** A node that has not been asked for this long has had no work from here, and is worth a try. */
+    private static final long STALE_NANOS = 8 * PERIOD_NANOS;
+
+    private record NodeLoad(double busyShare, long timeNanos) {}
+
+    private static final class Choice {
+        /** Null for the leader, whoever that is. */
+        @Nullable
+        String followerNodeId;
+
+        long periodStartNanos;
+        long costNanos;
+    }
+
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final Map<String, NodeLoad> loadsByNodeId = new HashMap<>();
+    private final Map<Long, Choice> choicesByRangeId = new HashMap<>();
+
+    EvaluatorBalancer(EventLoop loop, RandomGenerator random) {
+        this.loop = loop;
+        this.random = random;
+    }
+
+    void recordResult(String nodeId, Response.FrameResult result) {
+        loadsByNodeId.put(nodeId, new NodeLoad(result.busyPermille() / 1_000.0, loop.getNanoTime()));
+        for (Evaluation evaluation : result.evaluations()) {
+            Choice choice = choicesByRangeId.get(evaluation.descriptor().getRangeId());
+            if (choice != null) {
+                choice.costNanos += evaluation.costNanos();
+            }
+        }
+    }
+
+    /** Returns null if the range has no known leader and no chosen follower. */
+    @Nullable
+    String chooseEvaluator(Route route, long now) {
+        Choice choice = choicesByRangeId.get(route.getRangeId());
+        if (choice == null) {
+            choice = new Choice();
+            choice.periodStartNanos = now;
+            choicesByRangeId.put(route.getRangeId(), choice);
+        }
+        if (choice.followerNodeId != null
+                && route.descriptor().configuration().findMember(choice.followerNodeId) == null) {
+            choice.followerNodeId = null;
+        }
+        String leader = route.leaderNodeId();
+        if (leader != null && now - choice.periodStartNanos >= PERIOD_NANOS) {
+            double rangeShare = (double) choice.costNanos / (now - choice.periodStartNanos);
+            String next = reconsider(
+                    route, leader, Objects.requireNonNullElse(choice.followerNodeId, leader), rangeShare, now);
+            choice.followerNodeId = next.equals(leader) ? null : next;
+            choice.periodStartNanos = now;
+            choice.costNanos = 0;
+        }
+        return choice.followerNodeId != null ? choice.followerNodeId : leader;
+    }
+
+    private String reconsider(Route route, String leader, String current, double rangeShare, long now) {
+        double currentShare = getBusyShare(current, now);
+        if (!current.equals(leader) && getBusyShare(leader, now) + rangeShare < MIN_BUSY_SHARE - MARGIN) {
+            return random.nextDouble() < GAIN ? leader : current;
+        }
+        if (currentShare < MIN_BUSY_SHARE) {
+            return current;
+        }
+        String best = current;
+        for (Member voter : route.descriptor().configuration().getVoters()) {
+            best = getBusyShare(voter.nodeId(), now) < getBusyShare(best, now) ? voter.nodeId() : best;
+        }
+        double difference = currentShare - getBusyShare(best, now);
+        return difference > rangeShare + MARGIN && random.nextDouble() < GAIN * difference / currentShare
+                ? best
+                : current;
+    }
+
+    private double getBusyShare(String nodeId, long now) {
+        NodeLoad load = loadsByNodeId.get(nodeId);
+        return load == null || now - load.timeNanos() > STALE_NANOS ? 0 : load.busyShare();
+    }
+}

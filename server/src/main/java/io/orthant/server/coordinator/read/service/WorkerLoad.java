@@ -1,0 +1,47 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Measures how busy evaluations keep this node's workers, for the coordinators that choose among replicas. */
+final class WorkerLoad {
+    /** Long against a task, and half of the coordinators' balancing period. */
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private final EventLoop loop;
+    private final int workerCount;
+    private final LongAdder busyNanos = new LongAdder();
+    private long windowStartNanos;
+    private int busyPermille;
+
+    WorkerLoad(Environment environment) {
+        loop = environment.loop();
+        workerCount = environment.workers().getParallelism();
+        windowStartNanos = loop.getNanoTime();
+    }
+
+    long getNanoTime() {
+        return loop.getNanoTime();
+    }
+
+    int getWorkerCount() {
+        return workerCount;
+    }
+
+    /** Any thread may call it. */
+    void addBusyTime(long nanos) {
+        busyNanos.add(nanos);
+    }
+
+    /** Only the event loop may call it. */
+    int getBusyPermille() {
+        long elapsedNanos = loop.getNanoTime() - windowStartNanos;
+        if (elapsedNanos >= WINDOW_NANOS) {
+            busyPermille = (int) Math.min(1_000, busyNanos.sumThenReset() * 1_000 / workerCount / elapsedNanos);
+            windowStartNanos += elapsedNanos;
+        }
+        return busyPermille;
+    }
+}
