@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,10 @@ public final class FrameService {
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
 
-    private int activeJobCount;
+    /** Retries go first: their batches have already waited in one queue, and hold up all queries behind them. */
+private final Deque<RangeTask> interactiveTasks = new ConcurrentLinkedDeque<>();
+
+private int activeJobCount;
 
     public FrameService(Environment environment, LocalReplicas replicas, PinTable pins) {
         this.environment = environment;
@@ -126,14 +131,20 @@ public final class FrameService {
             pins.pinVersion(pinId, new PinnedVersion(interval, view.appliedIndex()), view.data());
         }
         long rangeId = view.descriptor().getRangeId();
-        boolean isShareable = !frame.isBulk() && pinId == Job.NO_PIN;
+        boolean isRetry = frame.targets().getFirst().isRetry();
+boolean isShareable = !frame.isBulk() && !isRetry && pinId == Job.NO_PIN;
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
             RangeTask task = new RangeTask(load, replica, slot, view, interval);
             if (isShareable) {
                 latestTasks.put(rangeId, task);
             }
-            environment.workers().execute(frame.isBulk() ? Workers.Priority.BULK : Workers.Priority.INTERACTIVE, task);
+            if (frame.isBulk()) {
+ environment.workers().execute(Workers.Priority.BULK, task);
+} else {
+ if (isRetry) { interactiveTasks.addFirst(task); } else { interactiveTasks.addLast(task); }
+ environment.workers().execute(Workers.Priority.INTERACTIVE, () -> interactiveTasks.remove().run());
+}
         }
     }
 
