@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * load only while it is too large a share for one node, and only up to a number of ranges per node.
  */
 public final class SplitPolicy {
-    /** Below this size, a range's evaluation takes less time than the messages for another range. */
-    private static final long MIN_SPLIT_BYTES = 1 << 20;
+    /** Scanning half of a range of this size costs a count about as much as one more range (journal/range-layout.md). */
+    private static final long MIN_SPLIT_BYTES = 24 << 20;
+
+    /** A small data set still splits down to this size, into two ranges per node, so that a small cluster uses all nodes. */
+    private static final long MIN_SPREAD_BYTES = 1 << 20;
+
+    private static final int MAX_SPREAD_RANGES = 16;
 
     /** A range splits above this multiple of the target share, so that its halves end near the target. */
     private static final double MAX_SIZE_FACTOR = 1.5;
@@ -76,7 +81,10 @@ public final class SplitPolicy {
                     reason = SplitReason.WRITES;
                 } else if (rangeCount < maxCount
                         && !isGrowing
-                        && range.facts.storedBytes() >= MIN_SPLIT_BYTES
+                        && range.facts.storedBytes()
+                                >= (rangeCount <= Math.min(2 * nodeCount, MAX_SPREAD_RANGES)
+                                        ? MIN_SPREAD_BYTES
+                                        : MIN_SPLIT_BYTES)
                         && range.leaderCost * targetCount
                                 > (rangeCount < targetCount ? MAX_SIZE_FACTOR : OUTLIER_FACTOR)) {
                     reason = SplitReason.SIZE;

@@ -48,7 +48,9 @@ class SplitTest {
                 .isEmpty();
         assertThat(POLICY.planSplits(createCluster(1, 20 << 20).createModel(), false))
                 .hasSize(1);
-        assertThat(POLICY.planSplits(createCluster(9, 2 << 20).createModel(), false))
+        assertThat(POLICY.planSplits(createCluster(7, 50 << 20).createModel(), false))
+                .hasSize(5);
+        assertThat(POLICY.planSplits(createCluster(7, 10 << 20).createModel(), false))
                 .isEmpty();
         assertThat(POLICY.planSplits(createCluster(1, 100_000).createModel(), false))
                 .isEmpty();
