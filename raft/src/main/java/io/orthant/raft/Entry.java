@@ -8,6 +8,6 @@ public record Entry(long term, @Nullable Configuration configuration, byte[] pay
     private static final int OVERHEAD_BYTES = 96;
 
     public long getSizeBytes() {
-        return payload.length + OVERHEAD_BYTES;
+        return (long) payload.length + OVERHEAD_BYTES;
     }
 }

@@ -15,7 +15,7 @@ public final class MessageDispatcher {
 
     /** Returns whether {@code message} may pass between nodes with these cluster IDs, where 0 means not joined. */
     public static boolean isAdmissible(Record message, long clusterId, long peerClusterId) {
-        return clusterId == 0 || peerClusterId == 0 ? message instanceof JoinMessage : clusterId == peerClusterId;
+        return (clusterId == 0 || peerClusterId == 0) ? message instanceof JoinMessage : clusterId == peerClusterId;
     }
 
     public <M extends Record> void register(Class<M> messageType, Handler<M> handler) {

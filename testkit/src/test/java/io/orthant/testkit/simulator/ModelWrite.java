@@ -103,7 +103,7 @@ record ModelWrite(
     }
 
     private static ModelWrite drawDeletion(RandomGenerator random, int producer) {
-        long users = (random.nextLong() & random.nextLong()) | 1;
+        long users = random.longs(2).reduce(-1L, (first, second) -> first & second) | 1;
         return new ModelWrite(
                 "delete " + Long.toHexString(users),
                 (writes, options) -> writes.deleteUsers(IdSet.of(Users.toUserIds(producer, users)), options),

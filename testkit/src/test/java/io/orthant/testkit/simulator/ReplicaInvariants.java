@@ -17,7 +17,7 @@ final class ReplicaInvariants {
 
     private final Map<Position, String> leadersByTerm = new HashMap<>();
     private final Map<Position, Content> contentsByIndex = new HashMap<>();
-    private final Map<LocalReplica, Long> checkedIndexes = new java.util.IdentityHashMap<>();
+    private final Map<LocalReplica, Long> checkedIndexes = new HashMap<>();
 
     void watchNode(SimulatedNode node) {
         node.findCore().getReplicas().addChangeListener(replica -> {

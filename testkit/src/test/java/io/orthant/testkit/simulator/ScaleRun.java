@@ -101,7 +101,7 @@ final class ScaleRun {
 
     private void sendRequest(SimulatedNode node, String kind, Function<NodeCore, CompletableFuture<?>> request) {
         long startNanos = simulation.getNanoTime();
-        node.<Object>sendRequest(kind, TIMEOUT, request::apply, (_, error) -> {
+        node.<Object>sendRequest(kind, TIMEOUT, request, (_, error) -> {
             boolean isSlow = simulation.getNanoTime() - startNanos > 100_000_000;
             statistics.increment(
                     kind + (error != null ? " " + error.getCode() : isSlow ? " over 100 ms" : " within 100 ms"));

@@ -128,19 +128,19 @@ public final class HedgePolicy {
             }
         }
 
-private boolean shouldHedge(Attempt attempt) {
- long expectedNanos = getExpectedNanos();
- if (expectedNanos >= 0 && getAge(attempt) > expectedNanos + expectedNanos / 2 + PROBE_SLACK_NANOS) {
-  detector.probeLateNode(attempt.nodeId);
- }
- boolean isSuspected = detector.isSuspected(attempt.nodeId);
- if (isSuspected && (!attempt.isExpensive || detector.isUnresponsive(attempt.nodeId))) {
-  return true;
- }
- // A hedge takes about as long as a request usually does, so an earlier one would seldom finish first.
- boolean isOverdue = getAge(attempt) > 2 * (expectedNanos >= 0 ? expectedNanos : typicalNanos);
- return ((isSuspected && isOverdue) || isStraggler(attempt)) && (!attempt.isExpensive || takeToken());
-}
+        private boolean shouldHedge(Attempt attempt) {
+            long expectedNanos = getExpectedNanos();
+            if (expectedNanos >= 0 && getAge(attempt) > expectedNanos + expectedNanos / 2 + PROBE_SLACK_NANOS) {
+                detector.probeLateNode(attempt.nodeId);
+            }
+            boolean isSuspected = detector.isSuspected(attempt.nodeId);
+            if (isSuspected && (!attempt.isExpensive || detector.isUnresponsive(attempt.nodeId))) {
+                return true;
+            }
+            // A hedge takes about as long as a request usually does, so an earlier one would seldom finish first.
+            boolean isOverdue = getAge(attempt) > 2 * (expectedNanos >= 0 ? expectedNanos : typicalNanos);
+            return ((isSuspected && isOverdue) || isStraggler(attempt)) && (!attempt.isExpensive || takeToken());
+        }
 
         /** Bulk work waits behind interactive work, so its delay says little about a node. */
         private boolean isStraggler(Attempt attempt) {

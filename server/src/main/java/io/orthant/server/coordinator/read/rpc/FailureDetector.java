@@ -59,7 +59,7 @@ public final class FailureDetector {
         int missingProbeCount;
         boolean isDisconnected;
         boolean hasNewTimeout;
-boolean wasOnTime = true;
+        boolean wasOnTime = true;
 
         Peer(long now) {
             lastProbeNanos = now - RESPONSIVE_PROBE_GAP_NANOS;
@@ -174,12 +174,13 @@ boolean wasOnTime = true;
         peer.hasNewTimeout = false;
         peer.unansweredSince = NEVER;
         boolean isIsolatedDelay = !isOnTime && peer.wasOnTime && roundTripNanos < STOPPED_NANOS;
-peer.wasOnTime = isOnTime;
-boolean isPenalized = peer.lastHeardNanos - peer.penaltyEndNanos < 0;
-if (isIsolatedDelay && !isPenalized) {
- // A garbage collection or a scheduling delay is over once the node answers.
- peer.missingProbeCount = 0;
-} else if (peer.missingProbeCount > 0) { boolean isRecovering = isOnTime && !isPenalized;
+        peer.wasOnTime = isOnTime;
+        boolean isPenalized = peer.lastHeardNanos - peer.penaltyEndNanos < 0;
+        if (isIsolatedDelay && !isPenalized) {
+            // A garbage collection or a scheduling delay is over once the node answers.
+            peer.missingProbeCount = 0;
+        } else if (peer.missingProbeCount > 0) {
+            boolean isRecovering = isOnTime && !isPenalized;
             peer.missingProbeCount = isRecovering ? peer.missingProbeCount - 1 : RECOVERY_PROBE_COUNT;
         }
     }

@@ -15,10 +15,10 @@ import io.orthant.server.replica.ReadView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +47,9 @@ public final class FrameService {
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
 
     /** Retries go first: their batches have already waited in one queue, and hold up all queries behind them. */
-private final Deque<RangeTask> interactiveTasks = new ConcurrentLinkedDeque<>();
+    private final Deque<RangeTask> interactiveTasks = new ConcurrentLinkedDeque<>();
 
-private int activeJobCount;
+    private int activeJobCount;
 
     public FrameService(Environment environment, LocalReplicas replicas, PinTable pins) {
         this.environment = environment;
@@ -132,7 +132,7 @@ private int activeJobCount;
         }
         long rangeId = view.descriptor().getRangeId();
         boolean isRetry = frame.targets().getFirst().isRetry();
-boolean isShareable = !frame.isBulk() && !isRetry && pinId == Job.NO_PIN;
+        boolean isShareable = !frame.isBulk() && !isRetry && pinId == Job.NO_PIN;
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
             RangeTask task = new RangeTask(load, replica, slot, view, interval);
@@ -140,11 +140,19 @@ boolean isShareable = !frame.isBulk() && !isRetry && pinId == Job.NO_PIN;
                 latestTasks.put(rangeId, task);
             }
             if (frame.isBulk()) {
- environment.workers().execute(Workers.Priority.BULK, task);
-} else {
- if (isRetry) { interactiveTasks.addFirst(task); } else { interactiveTasks.addLast(task); }
- environment.workers().execute(Workers.Priority.INTERACTIVE, () -> interactiveTasks.remove().run());
-}
+                environment.workers().execute(Workers.Priority.BULK, task);
+            } else {
+                if (isRetry) {
+                    interactiveTasks.addFirst(task);
+                } else {
+                    interactiveTasks.addLast(task);
+                }
+                environment
+                        .workers()
+                        .execute(
+                                Workers.Priority.INTERACTIVE,
+                                () -> interactiveTasks.remove().run());
+            }
         }
     }
 

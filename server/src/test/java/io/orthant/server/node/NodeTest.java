@@ -1,0 +1,87 @@
+package io.orthant.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.runtime.DirectoryDisk;
+import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.security.SecurityOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Start-up that must fail. The tests of the {@code testkit} module start real nodes. */
+class NodeTest {
+    private static final SecurityOptions INSECURE = new SecurityOptions(null, true);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesAMalformedNodeId() {
+        assertThatThrownBy(
+                        () -> Node.start(createOptions("a/b", "127.0.0.1:7701", null, SecurityOptions.LOOPBACK_ONLY)))
+                .hasMessageContaining("node ID 'a/b'");
+    }
+
+    @Test
+    void refusesAnAddressWithoutAPort() {
+        assertThatThrownBy(() -> resolveAddresses("127.0.0.1", null, INSECURE))
+                .hasMessageContaining("is not HOST:PORT");
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithoutAuthentication() {
+        assertThatThrownBy(() -> resolveAddresses("0.0.0.0:7701", "node.example:7701", SecurityOptions.LOOPBACK_ONLY))
+                .hasMessageContaining("without authentication");
+    }
+
+    @Test
+    void requiresAnAdvertisedAddressForAWildcard() throws IOException {
+        assertThatThrownBy(() -> resolveAddresses("0.0.0.0:7701", null, INSECURE))
+                .hasMessageContaining("--advertise");
+        assertThat(resolveAddresses("0.0.0.0:7701", "[fd00::1]:7701", INSECURE).nodeAddress())
+                .isEqualTo("[fd00::1]:7701");
+    }
+
+    @Test
+    void releasesTheDataDirectoryIfItsPortIsTaken() throws IOException {
+        try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeOptions options =
+                    createOptions("n1", "127.0.0.1:" + taken.getLocalPort(), null, SecurityOptions.LOOPBACK_ONLY);
+            assertThatThrownBy(() -> Node.start(options)).hasMessageContaining("cannot listen on");
+        }
+        DirectoryDisk.open(directory).close();
+    }
+
+    private NodeAddresses resolveAddresses(String listenAddress, String advertisedAddress, SecurityOptions security)
+            throws IOException {
+        return NodeAddresses.resolve(
+                createOptions("n1", listenAddress, advertisedAddress, security), NodeSecurity.load(security));
+    }
+
+    private NodeOptions createOptions(
+            String nodeId, String listenAddress, String advertisedAddress, SecurityOptions security) {
+        return new NodeOptions(
+                nodeId,
+                directory,
+                "127.0.0.1:7700",
+                null,
+                listenAddress,
+                advertisedAddress,
+                List.of(),
+                "",
+                security,
+                Duration.ofSeconds(1),
+                null,
+                false,
+                PlacementOptions.DEFAULT_RANGE_BYTES,
+                true);
+    }
+}
