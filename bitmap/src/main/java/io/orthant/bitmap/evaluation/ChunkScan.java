@@ -8,6 +8,7 @@ import io.orthant.bitmap.storage.TagCursor;
 
 /** Evaluates one plan over the chunks of an interval, and skips those where its result is empty. */
 final class ChunkScan {
+    private final Workspace workspace;
     private final Scratch scratch;
     private final Node root;
     private final IdInterval interval;
@@ -15,6 +16,7 @@ final class ChunkScan {
     private long chunkIndex;
 
     ChunkScan(Workspace workspace, Plan plan, RangeVersion version, IdInterval queriedInterval) {
+        this.workspace = workspace;
         scratch = workspace.scratch;
         root = workspace.bind(plan, version);
         interval = queriedInterval.intersect(version.getInterval());
@@ -37,6 +39,7 @@ final class ChunkScan {
      * @param target 0, or a bitset that receives the result if the cardinality is positive
      */
     int evaluateChunk(long target) {
+        workspace.prefetchLists(chunkIndex);
         if (!root.load(chunkIndex)) {
             chunkIndex = root.findNextChunk(chunkIndex + 1);
             return 0;

@@ -18,8 +18,6 @@ final class IntersectionNode implements Node {
     /** A lone union is counted faster in a bitset, unless it is this small. */
     private static final int MAX_LONE_CANDIDATES = Integer.getInteger("tune.lone", 24);
 
-    private static final boolean PREFETCH = !Boolean.getBoolean("tune.noprefetch");
-
     private final Workspace workspace;
     private final Scratch scratch;
     /** The unions, then the excluded one. */
@@ -171,7 +169,7 @@ final class IntersectionNode implements Node {
             } else if (leaf.cursor.isBitset() && workspace.beginCopy(leaf, chunkIndex)) {
                 workspace.pass.addOperand(leaf.block);
             } else {
-                workspace.prefetchSink += PREFETCH ? leaf.cursor.prefetch() : 0;
+
                 clause.loadedTags[remainingCount++] = clause.loadedTags[index];
             }
         }

@@ -24,6 +24,9 @@ final class Workspace implements AutoCloseable {
     /** 2 MiB; further bitsets are added to their clause one by one. */
     private static final int MAX_LEAF_BLOCKS = 256;
 
+    /** The lists of more tags would evict each other from the L2 cache. */
+    private static final int MAX_PREFETCHED_LEAVES = 256;
+
     private static final Node[] NO_NODES = {};
 
     final Scratch scratch = new Scratch();
@@ -38,6 +41,7 @@ final class Workspace implements AutoCloseable {
 
     private final List<Leaf> leaves = new ArrayList<>();
     private int usedLeafCount;
+    private long nextPrefetchChunk;
     /** Null unless several plans are bound. */
     private @Nullable Map<TagKey, Leaf> sharedLeaves;
 
@@ -65,6 +69,16 @@ final class Workspace implements AutoCloseable {
         return leaf;
     }
 
+    /** Call before evaluating a chunk. Loads the lists of all tags ahead, since one by one their cache misses add up. */
+    void prefetchLists(long chunkIndex) {
+        if (chunkIndex >= nextPrefetchChunk && PREFETCH) {
+            nextPrefetchChunk = chunkIndex + TagCursor.PREFETCH_CHUNKS - chunkIndex % TagCursor.PREFETCH_CHUNKS;
+            for (int index = 0; index < Math.min(usedLeafCount, MAX_PREFETCHED_LEAVES); index++) {
+                prefetchSink += leaves.get(index).cursor.prefetch(chunkIndex);
+            }
+        }
+    }
+
     /** Makes the leaf's block hold its loaded chunk after {@link #finishCopies}; returns false if no block is left. */
     boolean beginCopy(Leaf leaf, long chunkIndex) {
         if (leaf.block == 0) {
@@ -76,7 +90,7 @@ final class Workspace implements AutoCloseable {
         if (leaf.copiedChunk != chunkIndex) {
             leaf.copiedChunk = chunkIndex;
             leaf.cursor.beginCopy(leaf.block, copier);
-            prefetchSink += PREFETCH ? leaf.cursor.prefetch() : 0;
+
             unfinishedCopies[unfinishedCount++] = leaf;
         }
         return true;
@@ -96,6 +110,7 @@ final class Workspace implements AutoCloseable {
             leaves.get(index).cursor.close();
         }
         usedLeafCount = 0;
+        nextPrefetchChunk = 0;
         if (leaves.size() > MAX_POOLED_LEAVES) {
             leaves.subList(MAX_POOLED_LEAVES, leaves.size()).clear();
         }

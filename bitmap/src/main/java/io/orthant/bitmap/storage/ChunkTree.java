@@ -25,18 +25,34 @@ final class ChunkTree {
     }
 
     static long getChunkIndex(DeltaMemory memory, int node) {
-        int[] page = memory.getPage(node);
-        int offset = DeltaMemory.getOffset(node);
+        return getChunkIndex(memory.getPage(node), DeltaMemory.getOffset(node));
+    }
+
+    private static long getChunkIndex(int[] page, int offset) {
         return Integer.toUnsignedLong(page[offset]) | (long) page[offset + 1] << Integer.SIZE;
     }
 
     /** Returns the log of a chunk, or 0. */
     static int findLog(DeltaMemory memory, int root, long chunkIndex) {
+        for (int node = root; node != 0; ) {
+            int[] page = memory.getPage(node);
+            int offset = DeltaMemory.getOffset(node);
+            int kind = page[offset + KIND];
+            if (kind >= 0) {
+                return getChunkIndex(page, offset) == chunkIndex ? node : 0;
+            }
+            node = DeltaMemory.get(page, locateChild(offset, chunkIndex, ~kind));
+        }
+        return 0;
+    }
+
+    /** Returns a branch on the path to {@code chunkIndex} whose children are all logs, or 0. */
+    static int findLowestBranch(DeltaMemory memory, int root, long chunkIndex) {
         int node = root;
-        for (int kind = memory.get(node + KIND); kind < 0; kind = memory.get(node + KIND)) {
+        for (int kind = memory.get(node + KIND); kind < ~0; kind = memory.get(node + KIND)) {
             node = memory.get(locateChild(node, chunkIndex, ~kind));
         }
-        return getChunkIndex(memory, node) == chunkIndex ? node : 0;
+        return memory.get(node + KIND) == ~0 ? node : 0;
     }
 
     /** Returns the log of the first chunk from {@code from} on, or 0. */

@@ -67,6 +67,6 @@ final class Delta extends Layer {
 
     @Override
     int prefetch(TagKey[] keys) {
-        return byteCount == 0 ? 0 : tags.prefetch(keys, true);
+        return byteCount == 0 ? 0 : tags.prefetch(keys);
     }
 }

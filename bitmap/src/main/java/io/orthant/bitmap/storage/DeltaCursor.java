@@ -1,7 +1,6 @@
 package io.orthant.bitmap.storage;
 
 import static io.orthant.bitmap.storage.EditLog.ADD_SHIFT;
-import static io.orthant.bitmap.storage.EditLog.EDIT_LENGTH;
 
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
@@ -47,22 +46,26 @@ final class DeltaCursor extends LayerCursor {
         if (log == 0) {
             return false;
         }
-        container = memory.get(log + EditLog.CONTAINER);
-        while (container != 0 && memory.get(container + EditLog.CONTAINER_SEQUENCE) > sequence) {
+        encoding = NO_CONTAINER;
+        for (container = memory.get(log + EditLog.CONTAINER);
+                container != 0;
+                container = memory.get(log + EditLog.CONTAINER)) {
+            if (memory.get(container + EditLog.CONTAINER_SEQUENCE) <= sequence) {
+                encoding = memory.get(container + EditLog.ENCODING);
+                length = memory.get(container + EditLog.PAYLOAD_LENGTH);
+                break;
+            }
             log = memory.get(container + EditLog.PREVIOUS_LOG);
-            container = memory.get(log + EditLog.CONTAINER);
         }
-        // The null container reads as NO_CONTAINER.
-        encoding = memory.get(container + EditLog.ENCODING);
-        length = memory.get(container + EditLog.PAYLOAD_LENGTH);
         int[] page = memory.getPage(log);
-        start = DeltaMemory.getOffset(log) + EditLog.EDITS;
-        end = start + EditLog.getCount(memory, log) * EDIT_LENGTH;
-        while (end > start && page[end - 1] > sequence) {
-            end -= EDIT_LENGTH;
+        int offset = DeltaMemory.getOffset(log);
+        start = offset + EditLog.EDITS;
+        end = start + (char) DeltaMemory.get(page, offset + EditLog.SIZE);
+        removeCount = DeltaMemory.get(page, offset + EditLog.REMOVE_COUNT);
+        if (page[offset + EditLog.LAST_SEQUENCE] > sequence) {
+            skipNewerEdits();
         }
-        removeCount = end == start ? 0 : page[end - EDIT_LENGTH] >>> EditLog.REMOVE_COUNT_SHIFT;
-        addCount = (end - start) / EDIT_LENGTH - removeCount;
+        addCount = end - start - removeCount;
         return container != 0 || end > start;
     }
 
@@ -99,7 +102,7 @@ final class DeltaCursor extends LayerCursor {
         int[] page = memory.getPage(log);
         int[] keys = new int[removeCount + addCount];
         for (int index = 0; index < keys.length; index++) {
-            int edit = page[start + index * EDIT_LENGTH];
+            int edit = page[start + index];
             keys[index] = (char) edit << 15 | index << 1 | getAddBit(edit);
         }
         Arrays.sort(keys);
@@ -121,7 +124,7 @@ final class DeltaCursor extends LayerCursor {
     void copyAdds(long target, int offset) {
         int[] page = memory.getPage(log);
         int position = offset;
-        for (int index = start; index < end; index += EDIT_LENGTH) {
+        for (int index = start; index < end; index++) {
             ValueLists.putValue(target, position, page[index]);
             position += getAddBit(page[index]);
         }
@@ -130,7 +133,7 @@ final class DeltaCursor extends LayerCursor {
     @Override
     void applyEdits(long bitset) {
         int[] page = memory.getPage(log);
-        for (int index = start; index < end; index += EDIT_LENGTH) {
+        for (int index = start; index < end; index++) {
             Bitsets.putBit(bitset, (char) page[index], getAddBit(page[index]));
         }
     }
@@ -139,7 +142,7 @@ final class DeltaCursor extends LayerCursor {
     void saveBits(long bitset, byte[] savedBits, int offset) {
         int[] page = memory.getPage(log);
         int position = offset;
-        for (int index = start; index < end; index += EDIT_LENGTH) {
+        for (int index = start; index < end; index++) {
             savedBits[position] = (byte) Bitsets.getBit(bitset, (char) page[index]);
             position += getAddBit(page[index]) ^ 1;
         }
@@ -149,7 +152,7 @@ final class DeltaCursor extends LayerCursor {
     void applyEdits(long bitset, byte[] savedBits, int offset) {
         int[] page = memory.getPage(log);
         int position = offset;
-        for (int index = start; index < end; index += EDIT_LENGTH) {
+        for (int index = start; index < end; index++) {
             int addBit = getAddBit(page[index]);
             Bitsets.putBit(bitset, (char) page[index], addBit | savedBits[position]);
             position += addBit ^ 1;
@@ -157,13 +160,38 @@ final class DeltaCursor extends LayerCursor {
     }
 
     @Override
-    int prefetch() {
-        int[] page = memory.getPage(log);
+    int prefetch(long from) {
+        int branch = ChunkTree.findLowestBranch(memory, root, from);
+        if (branch == 0) {
+            return 0;
+        }
         int sum = 0;
-        for (int index = start; index < end; index += Bitsets.ALIGNMENT / Integer.BYTES) {
-            sum += page[index];
+        for (int child = 0; child < ChunkTree.CHILD_COUNT; child++) {
+            sum += EditLog.getCount(memory, memory.get(branch + ChunkTree.CHILDREN + child));
+        }
+        // Shorter logs mostly lie in the cache line that was just read.
+        for (int child = 0; sum > ChunkTree.CHILD_COUNT && child < ChunkTree.CHILD_COUNT; child++) {
+            int childLog = memory.get(branch + ChunkTree.CHILDREN + child);
+            int[] page = memory.getPage(childLog);
+            int first = DeltaMemory.getOffset(childLog);
+            int last = first + EditLog.EDITS + EditLog.getCount(memory, childLog) - 1;
+            for (int index = last; index > first; index -= Bitsets.ALIGNMENT / Integer.BYTES) {
+                sum += page[index] & 1;
+            }
         }
         return sum;
+    }
+
+    private void skipNewerEdits() {
+        int[] page = memory.getPage(log);
+        int capacity = EditLog.getCapacity(memory, log);
+        while (end > start && page[end - 1 + capacity] > sequence) {
+            end--;
+        }
+        removeCount = 0;
+        for (int index = start; index < end; index++) {
+            removeCount += getAddBit(page[index]) ^ 1;
+        }
     }
 
     private static int getAddBit(int edit) {

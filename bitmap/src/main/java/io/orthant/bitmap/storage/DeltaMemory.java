@@ -59,7 +59,11 @@ final class DeltaMemory {
     }
 
     int get(int address) {
-        return (int) INTS.getAcquire(getPage(address), getOffset(address));
+        return get(getPage(address), getOffset(address));
+    }
+
+    static int get(int[] page, int offset) {
+        return (int) INTS.getAcquire(page, offset);
     }
 
     /** Also publishes all earlier writes. */

@@ -113,7 +113,7 @@ final class DeltaTags {
     }
 
     /** Follows the pointers of all keys step by step, without branching on what it loads; the result means nothing. */
-    int prefetch(TagKey[] keys, boolean includesLogs) {
+    int prefetch(TagKey[] keys) {
         long[] table = slots;
         int[] addresses = new int[keys.length];
         for (int index = 0; index < keys.length; index++) {
@@ -130,14 +130,6 @@ final class DeltaTags {
         int sum = 0;
         for (int root : addresses) {
             sum += memory.get(root + ChunkTree.KIND);
-        }
-        for (int index = 0; includesLogs && index < keys.length; index++) {
-            int root = addresses[index];
-            if (memory.get(root + ChunkTree.KIND) < 0) {
-                for (int child = 0; child < ChunkTree.CHILD_COUNT; child++) {
-                    sum += memory.get(memory.get(root + ChunkTree.CHILDREN + child) + ChunkTree.KIND);
-                }
-            }
         }
         return sum;
     }

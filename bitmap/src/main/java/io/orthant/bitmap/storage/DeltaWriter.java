@@ -85,7 +85,7 @@ final class DeltaWriter implements AutoCloseable {
                 int offset = ahead.getTagOffset();
                 keys[count] = new TagKey(Arrays.copyOfRange(batch.getBytes(), offset, offset + ahead.getTagLength()));
             }
-            workspace.prefetchSink += tags.prefetch(keys, false);
+            workspace.prefetchSink += tags.prefetch(keys);
             for (int index = 0; index < count && update.next(); index++) {
                 applyUpdate(keys[index], update);
             }

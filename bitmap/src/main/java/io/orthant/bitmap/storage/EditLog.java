@@ -19,16 +19,18 @@ final class EditLog {
 
     // The fields of a log, after its chunk index.
     /** The capacity in the high 16 bits, and the number of edits in the low. */
-    private static final int SIZE = ChunkTree.KIND;
+    static final int SIZE = ChunkTree.KIND;
 
     static final int CONTAINER = 3;
-    static final int EDITS = 4;
+    /** The number of removes and the sequence number of the last edit spare most readers a look at the edits. */
+    static final int REMOVE_COUNT = 4;
 
-    /** An edit is two ints: the value, the add bit and the number of removes so far; then the sequence number. */
-    static final int EDIT_LENGTH = 2;
+    static final int LAST_SEQUENCE = 5;
+
+    /** Each edit is a value below an add bit. Their sequence numbers follow at the distance of the capacity. */
+    static final int EDITS = 6;
 
     static final int ADD_SHIFT = 16;
-    static final int REMOVE_COUNT_SHIFT = 17;
 
     // The fields of a container.
     static final int CONTAINER_SEQUENCE = 0;
@@ -44,30 +46,25 @@ final class EditLog {
         return (char) memory.get(log + SIZE);
     }
 
+    static int getCapacity(DeltaMemory memory, int log) {
+        return memory.get(log + SIZE) >>> Character.SIZE;
+    }
+
     /** Appends an edit to the log whose address is in {@code slot}. */
     static void append(DeltaMemory memory, int slot, long chunkIndex, int value, boolean isAdd, int sequence) {
         int log = memory.get(slot);
-        int size = memory.get(log + SIZE);
-        int count = (char) size;
-        if (count == size >>> Character.SIZE) {
-            int larger = allocateLog(memory, chunkIndex, Math.max(INITIAL_CAPACITY, 2 * count));
-            System.arraycopy(
-                    memory.getPage(log),
-                    DeltaMemory.getOffset(log) + CONTAINER,
-                    memory.getPage(larger),
-                    DeltaMemory.getOffset(larger) + CONTAINER,
-                    EDITS - CONTAINER + count * EDIT_LENGTH);
-            size = memory.get(larger + SIZE) + count;
-            log = larger;
-            memory.set(log + SIZE, size);
-            memory.set(slot, log);
+        int count = getCount(memory, log);
+        if (count == getCapacity(memory, log)) {
+            log = growLog(memory, slot, chunkIndex, count);
         }
         int[] page = memory.getPage(log);
-        int edit = DeltaMemory.getOffset(log) + EDITS + count * EDIT_LENGTH;
-        int removeCount = count == 0 ? 0 : page[edit - EDIT_LENGTH] >>> REMOVE_COUNT_SHIFT;
-        int addBit = isAdd ? 1 : 0;
-        page[edit] = value | addBit << ADD_SHIFT | (removeCount + 1 - addBit) << REMOVE_COUNT_SHIFT;
-        page[edit + 1] = sequence;
+        int offset = DeltaMemory.getOffset(log);
+        int size = page[offset + SIZE];
+        page[offset + EDITS + count] = value | (isAdd ? 1 << ADD_SHIFT : 0);
+        page[offset + EDITS + (size >>> Character.SIZE) + count] = sequence;
+        // A reader that sees a newer count or remove count must also see the newer sequence number.
+        page[offset + LAST_SEQUENCE] = sequence;
+        memory.set(log + REMOVE_COUNT, page[offset + REMOVE_COUNT] + (isAdd ? 0 : 1));
         memory.set(log + SIZE, size + 1);
     }
 
@@ -86,8 +83,27 @@ final class EditLog {
         memory.set(slot, log);
     }
 
+    private static int growLog(DeltaMemory memory, int slot, long chunkIndex, int count) {
+        int log = memory.get(slot);
+        int capacity = Math.max(INITIAL_CAPACITY, 2 * count);
+        int larger = allocateLog(memory, chunkIndex, capacity);
+        int from = DeltaMemory.getOffset(log);
+        int to = DeltaMemory.getOffset(larger);
+        System.arraycopy(
+                memory.getPage(log),
+                from + CONTAINER,
+                memory.getPage(larger),
+                to + CONTAINER,
+                EDITS - CONTAINER + count);
+        System.arraycopy(
+                memory.getPage(log), from + EDITS + count, memory.getPage(larger), to + EDITS + capacity, count);
+        memory.set(larger + SIZE, memory.get(larger + SIZE) + count);
+        memory.set(slot, larger);
+        return larger;
+    }
+
     private static int allocateLog(DeltaMemory memory, long chunkIndex, int capacity) {
-        int log = ChunkTree.allocateNode(memory, chunkIndex, EDITS + capacity * EDIT_LENGTH);
+        int log = ChunkTree.allocateNode(memory, chunkIndex, EDITS + 2 * capacity);
         memory.set(log + SIZE, capacity << Character.SIZE);
         return log;
     }

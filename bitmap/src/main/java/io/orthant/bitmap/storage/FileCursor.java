@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a tag's record in a segment file. Its owner keeps the file reachable. */
 final class FileCursor extends LayerCursor {
+    /** Sixteen of the longest arrays. More means bitsets, which are read faster later. */
+    private static final int MAX_PREFETCH_BYTES = Integer.getInteger("tune.prefetch", 40) << 10;
+
     private @Nullable SegmentFile file;
     private long firstChunk;
     private int entryCount;
@@ -58,9 +61,8 @@ final class FileCursor extends LayerCursor {
         if (index < 0 || index >= entryCount || (keyBytes != 0 && getKey((int) index) != key)) {
             return false;
         }
-        long address = entries + index * Integer.BYTES;
-        int entry = Memory.getInt(address);
-        int start = index == 0 ? 0 : Memory.getInt(address - Integer.BYTES) & ENTRY_END_MASK;
+        int entry = Memory.getInt(entries + index * Integer.BYTES);
+        int start = getEnd((int) index - 1);
         int end = entry & ENTRY_END_MASK;
         encoding = entry >>> ENTRY_END_BITS;
         if (encoding == SegmentFormat.ABSENT) {
@@ -146,14 +148,22 @@ final class FileCursor extends LayerCursor {
     }
 
     @Override
-    int prefetch() {
-        int sum = 0;
-        if (encoding != Containers.BITSET) {
-            for (int offset = 0; offset < length * Character.BYTES; offset += Bitsets.ALIGNMENT) {
-                sum += Memory.getByte(payload + offset);
-            }
+    int prefetch(long from) {
+        long key = Math.max(0, from - firstChunk);
+        int first = keyBytes == 0 ? (int) Math.min(key, entryCount) : findPosition(key);
+        int start = getEnd(first - 1);
+        int byteCount = (getEnd(Math.min(first + TagCursor.PREFETCH_CHUNKS, entryCount) - 1) - start) * Character.BYTES;
+        if (byteCount <= 0 || byteCount > MAX_PREFETCH_BYTES) {
+            return 0;
         }
-        return sum;
+        long address = payloads + (long) start * Character.BYTES;
+        Objects.requireNonNull(file).checkEnd(address + byteCount);
+        return Memory.touch(address, byteCount);
+    }
+
+    /** Returns the end of an entry's payload in 16-bit units; 0 for index -1. */
+    private int getEnd(int index) {
+        return index < 0 ? 0 : Memory.getInt(entries + (long) index * Integer.BYTES) & ENTRY_END_MASK;
     }
 
     private long locateAdds() {

@@ -45,8 +45,8 @@ abstract sealed class LayerCursor permits FileCursor, DeltaCursor {
     /** Applies the edits to a bitset that also holds other tags: a remove restores its saved bit. */
     abstract void applyEdits(long bitset, byte[] savedBits, int offset);
 
-    /** Starts loading the entry into the cache; the result means nothing. */
-    abstract int prefetch();
+    /** Loads the lists of the next {@link TagCursor#PREFETCH_CHUNKS} chunks into the cache; the result means nothing. */
+    abstract int prefetch(long from);
 
     /** Adds the members of the container to {@code bitset}. */
     final void addContainerTo(long bitset, Scratch scratch) {

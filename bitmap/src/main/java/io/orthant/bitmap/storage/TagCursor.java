@@ -18,6 +18,9 @@ public final class TagCursor {
     /** Above every chunk index. */
     public static final long NO_CHUNK = Long.MAX_VALUE;
 
+    /** The chunks of a typical range, and of a branch in a delta. */
+    public static final int PREFETCH_CHUNKS = 16;
+
     /** Sets of layers are bit masks. */
     static final int MAX_LAYERS = 30;
 
@@ -136,13 +139,15 @@ public final class TagCursor {
         return maxCardinality;
     }
 
-    /** Starts loading the chunk's lists of values into the cache. The result means nothing, but must be consumed. */
-    public int prefetch() {
+    /**
+     * Loads the lists of the next {@link #PREFETCH_CHUNKS} chunks into the cache, and unloads the chunk. The result means
+     * nothing, but must be consumed.
+     */
+    public int prefetch(long from) {
+        chunkIndex = -1;
         int sum = 0;
-        for (int layers = containerLayer < 0 ? editLayers : editLayers | 1 << containerLayer;
-                layers != 0;
-                layers &= layers - 1) {
-            sum += cursors[getLowest(layers)].prefetch();
+        for (int layers = tagLayers; layers != 0; layers &= layers - 1) {
+            sum += cursors[getLowest(layers)].prefetch(from);
         }
         return sum;
     }
