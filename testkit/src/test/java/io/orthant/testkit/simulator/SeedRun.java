@@ -92,6 +92,9 @@ final class SeedRun {
                 () -> workload.hasPendingWrite() ? "a write is not acknowledged" : null, Duration.ofSeconds(90));
         cluster.waitUntilRecovered();
         clients.checkAllData();
+        if (random.nextInt(4) == 0) {
+            cluster.waitUntilNoDefect(cluster::findLeak, Duration.ofSeconds(90));
+        }
         tracePhase("isolation");
         new AvailabilityCheck(cluster, clients, random).checkIsolation();
         statistics.add("ranges at the end", cluster.collectDescriptors().size() - 1);
@@ -157,7 +160,11 @@ final class SeedRun {
         runForUpTo(3);
         tracePhase(loss + " on " + victim + (hasLaggard ? " while " + laggard + " lags" : ""));
         statistics.increment("loss " + loss);
+        // After a power loss, the peers know of the victim only what they had made durable.
+        List<SimulatedNode> stoppedNodes = random.nextInt(4) == 0 ? cluster.getNodes() : List.of();
+        stoppedNodes.forEach(node -> node.getMachine().cutPower());
         injector.restartWithLoss(loss, random);
+        stoppedNodes.forEach(SimulatedNode::start);
         if (!loss.hasLocalEvidence) {
             cluster.waitUntilNoDefect(
                     () -> victim.findCore().getReplicas().isStarted() ? null : "node " + victim + " does not start",

@@ -34,6 +34,11 @@ final class SimulatedCluster {
     }
 
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    private static final int MAX_LOG_FILE_COUNT = 8;
+
+    /** A base file and a delta file. */
+    private static final int MAX_FILES_PER_REPLICA = 2;
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The timeout of {@code init} starts only after the node has asked its seeds for an existing cluster. */
@@ -177,6 +182,29 @@ final class SimulatedCluster {
             }
         }
         return nextId == Long.MIN_VALUE ? null : "no range starts at ID " + nextId;
+    }
+
+    /** Returns null if no node keeps a removed replica or more files than its replicas explain (I8). */
+    @Nullable
+    String findLeak() {
+        NavigableMap<Long, RangeDescriptor> descriptors = collectDescriptors();
+        for (SimulatedNode node : nodes) {
+            for (LocalReplica replica : node.getReplicas()) {
+                long rangeId = replica.getDescriptor().getRangeId();
+                if (descriptors.get(rangeId).configuration().findMember(node.getNodeId()) == null) {
+                    return "node " + node + " keeps a removed replica of range " + rangeId;
+                }
+            }
+            List<String> names = node.getMachine().getDisk().listFiles().stream()
+                    .filter(name -> name.startsWith("segment-") || name.startsWith("wal-"))
+                    .toList();
+            if (names.size()
+                    > MAX_LOG_FILE_COUNT
+                            + MAX_FILES_PER_REPLICA * node.getReplicas().size()) {
+                return "node " + node + " keeps the files " + names;
+            }
+        }
+        return null;
     }
 
     private @Nullable String findRangeDefect(RangeDescriptor descriptor) {
