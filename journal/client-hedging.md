@@ -26,3 +26,14 @@ earlier partial write.
 
 The Python client checks the process ID before it reuses a producer ID or a connection. After a fork, two processes would
 otherwise send the same sequence, and the ranges would discard one update as a duplicate while both got 200.
+
+## Measurement
+
+Three local nodes, a Java client that is given only the first node's URL, and 1,000 counts/s in an open loop with every
+answer compared. That node gets SIGSTOP for 2 s. The machine had a load average above 50 from other work.
+
+| Run | p99 before | Counts that start during the pause: p50 | p99 | Maximum | Errors | Hedges in 8,000 counts |
+|---|---|---|---|---|---|---|
+| 1 | 5.7 ms | 2.0 ms | 35.2 ms | 50.6 ms | 0 | 47 |
+| 2 | 10.6 ms | 7.0 ms | 31.4 ms | 48.9 ms | 0 | 50 |
+| 3 | 7.4 ms | 1.6 ms | 16.9 ms | 32.5 ms | 0 | 57 |

@@ -26,6 +26,22 @@ I expected the cache to cut the time to a third. It does not, because it leaves 
 class file version, and still load from the jar. Rewriting them fixes that, but it would mean shipping a patched library.
 The static archive was a little cheaper in its one series, but takes two steps to create and keeps no method profiles.
 
+## The exit
+
+Wall time stayed about 0.3 s above the time of the last class load. A JVM that exits waits up to 300 ms for threads in
+native code, and the client's I/O threads were blocked in a selector. They now stop when the last client closes. Wall
+time against a stub, three alternating series of 6 runs, load average about 50:
+
+| Option | Mean of each series |
+|---|---|
+| Before | 942, 826, 786 ms |
+| Stop the I/O threads (chosen) | 647, 635, 461 ms |
+| That, and node discovery without Jackson's mapper | 680, 628, 560 ms |
+
+The second idea gained nothing, since discovery runs beside the request and the command does not wait for it. I dropped it.
+
+## The rest
+
 `Main` builds picocli's model for the named subcommand only, and a count's request and response use Jackson's streaming
 API instead of the mapper. Both were there from the start, so they have no figure of their own.
 

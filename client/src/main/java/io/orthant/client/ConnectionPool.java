@@ -6,14 +6,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.net.URI;
@@ -34,12 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to nodes and keeps idle ones for reuse. Thread-safe. */
 final class ConnectionPool implements AutoCloseable {
-    /** Daemon threads that all clients share. One handles tens of thousands of requests per second. */
-    private static final EventLoopGroup EVENT_LOOPS = new MultiThreadIoEventLoopGroup(
-            Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2),
-            new DefaultThreadFactory("orthant-client", true),
-            NioIoHandler.newFactory());
-
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
     private static final int MAX_CHUNK_BYTES = 1 << 16;
 
@@ -49,6 +40,7 @@ final class ConnectionPool implements AutoCloseable {
     private final @Nullable SSLContext sslContext;
     private final Map<URI, Deque<Connection>> idleConnections = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+    private final EventLoopGroup eventLoops = SharedEventLoops.acquire();
     private volatile boolean isClosed;
 
     /** A null {@code sslContext} means the JDK's default, which is loaded only if a URL needs it. */
@@ -58,6 +50,9 @@ final class ConnectionPool implements AutoCloseable {
 
     /** Returns an idle or new connection. A failure has a {@link ConnectException} as its cause. */
     CompletableFuture<Connection> acquire(URI url) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(createConnectFailure(url, null));
+        }
         Deque<Connection> idle = idleConnections.computeIfAbsent(url, key -> new ConcurrentLinkedDeque<>());
         Connection oldest = idle.peekLast();
         if (oldest != null && oldest.getIdleNanos() > MAX_IDLE_NANOS && idle.removeLastOccurrence(oldest)) {
@@ -73,9 +68,12 @@ final class ConnectionPool implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        isClosed = true;
-        channels.forEach(Channel::close);
+    public synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            channels.forEach(Channel::close);
+            SharedEventLoops.release();
+        }
     }
 
     private CompletableFuture<Connection> connect(URI url, Deque<Connection> idle) {
@@ -83,7 +81,7 @@ final class ConnectionPool implements AutoCloseable {
         String host = url.getHost().replace("[", "").replace("]", "");
         int port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;
         ChannelFuture connected = new Bootstrap()
-                .group(EVENT_LOOPS)
+                .group(eventLoops)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {

@@ -160,7 +160,7 @@ final class Dispatcher implements AutoCloseable {
 
     private static List<URI> parseMemberUrls(byte[] body) {
         return Bodies.parse(body, NodesResponse.class).nodes().stream()
-                .filter(node -> !node.httpUrl().isEmpty() && !node.state().equals("removed"))
+                .filter(node -> !node.httpUrl().isEmpty())
                 .map(node -> ClientBuilder.parseUrl(node.httpUrl()))
                 .toList();
     }
