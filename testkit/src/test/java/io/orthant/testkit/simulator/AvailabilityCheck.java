@@ -81,8 +81,11 @@ final class AvailabilityCheck {
         boolean serves = hasMajority
                 ? clients.tryCount(endpoint, interval) && clients.tryUpdate(endpoint, interval)
                 : simulation.awaitResult(clients.sendCount(endpoint, interval, Duration.ofMillis(500)));
-        // A move or split that was under way changes which nodes are the majority.
-        if (serves != hasMajority && range.equals(cluster.collectDescriptors().get(range.getRangeId()))) {
+        // A move or split that was under way changes the majority; a promotion does so even before it commits.
+        boolean isStable = range.equals(cluster.collectDescriptors().get(range.getRangeId()))
+                && range.configuration().members().size()
+                        == range.configuration().getVoterCount();
+        if (serves != hasMajority && isStable) {
             throw new Violation(
                     Violation.Check.ISOLATION,
                     "range " + range.getRangeId() + (serves ? " serves without" : " fails with")
