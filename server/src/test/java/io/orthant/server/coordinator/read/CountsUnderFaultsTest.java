@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -50,7 +51,7 @@ class CountsUnderFaultsTest {
     @MethodSource("listFaults")
     void countsStayFreshAndDoNotWaitForAnElection(FanOut fanOut, Fault fault) {
         startCluster(Long.getLong("seed", 1), fanOut);
-        // The first node leads ranges, and it is an aggregator.
+
         TestNode victim = cluster.nodes.getFirst();
         assertThat(cluster.listRanges()).map(RangeInfo::leaderNodeId).contains(victim.getNodeId());
         checkFault(fault, victim);
@@ -81,10 +82,11 @@ class CountsUnderFaultsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Fault.class)
-    void failedForwardingTargetIsHedged(Fault fault) {
+    @CsvSource({"PAUSE, n2", "PAUSE, n7", "KILL, n2", "KILL, n7", "SLOW_NETWORK, n2", "SLOW_NETWORK, n7"})
+    void failedDelegateIsHedged(Fault fault, String nodeId) {
+        // n2 is an aggregator, and n7 is the node to which all others forward.
         startCluster(Long.getLong("seed", 3), FanOut.FORWARD_TREE);
-        checkFault(fault, cluster.nodes.getLast());
+        checkFault(fault, cluster.getNode(nodeId));
     }
 
     private void checkFault(Fault fault, TestNode victim) {

@@ -18,8 +18,8 @@ import java.util.function.ToIntFunction;
  * is busy with earlier batches, so batches grow with the load. Only the event loop may call it.
  */
 final class Batcher {
-    /** One batch on the wire, one being evaluated and one being answered keep the replicas busy. */
-    private static final int MAX_BATCHES_IN_FLIGHT = 3;
+    /** A batch takes as long as its slowest node; the batches behind it keep the other nodes busy meanwhile. */
+    private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;

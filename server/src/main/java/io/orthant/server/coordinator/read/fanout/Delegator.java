@@ -72,7 +72,8 @@ final class Delegator {
 
     /**
      * Aggregators are spread evenly from the start of the sorted nodes, and forwarding targets are the last nodes, so that
-     * no node has both roles. The substitutes of each are its neighbors.
+     * no node has both roles. The first node, which usually runs the placement controller, has neither. The substitutes of
+     * each are its neighbors.
      */
     String chooseDelegate(Slicer.Layout layout, Slicer.Slice slice, List<String> triedNodeIds) {
         List<String> nodeIds = layout.nodeIds();
@@ -80,7 +81,8 @@ final class Delegator {
         int column = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), Math.min(width, stride));
         for (int offset = 0; offset < nodeIds.size(); offset++) {
             int index = (slice.index() * stride + column + offset) % nodeIds.size();
-            String candidate = nodeIds.get(level == Level.SLICE ? index : nodeIds.size() - 1 - index);
+            String candidate =
+                    nodeIds.get(level == Level.SLICE ? (index + 1) % nodeIds.size() : nodeIds.size() - 1 - index);
             NodeInfo node = view.findNode(candidate);
             if (node != null
                     && node.state().isRunning()

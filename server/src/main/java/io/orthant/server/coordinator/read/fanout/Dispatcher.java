@@ -17,6 +17,9 @@ public final class Dispatcher {
     /** Up to this many nodes, a direct round costs its coordinator under 3 ms, about as much as two more hops. */
     private static final int MAX_DIRECT_NODE_COUNT = 24;
 
+    /** Up to this many nodes, pacing one coordinator (14 ms) delays a query no more than pacing two levels and a hop. */
+    private static final int MAX_SINGLE_LEVEL_NODE_COUNT = 48;
+
     private final QuorumReader reader;
     private final Batcher entryBatcher;
     private final DelegateService forwardingService;
@@ -26,7 +29,13 @@ public final class Dispatcher {
         EventLoop loop = environment.loop();
         reader = new QuorumReader(environment, view, rpc);
         int directLimit = fanOut == FanOut.AUTOMATIC ? MAX_DIRECT_NODE_COUNT : 0;
-        Delegator tree = new Delegator(environment, view, rpc, reader, Delegator.Level.SLICE, directLimit);
+        Delegator tree = new Delegator(
+                environment,
+                view,
+                rpc,
+                reader,
+                Delegator.Level.SLICE,
+                fanOut == FanOut.AUTOMATIC ? MAX_SINGLE_LEVEL_NODE_COUNT : 0);
         Delegator.Level forwardLevel =
                 fanOut == FanOut.FORWARD ? Delegator.Level.FORWARD : Delegator.Level.FORWARD_TO_TREE;
         ToIntFunction<Batch> entryStarter = switch (fanOut) {

@@ -12,7 +12,7 @@ public enum FanOut {
     TREE,
     /** Like {@link #FORWARD}, and each coordinator is the root of a {@link #TREE}. */
     FORWARD_TREE,
-    /** {@link #DIRECT} for a query that involves few nodes, and otherwise {@link #FORWARD_TREE}. */
+    /** {@link #DIRECT} for a query that involves few nodes, then {@link #FORWARD}, then {@link #FORWARD_TREE}. */
     AUTOMATIC;
 
     /** Reads the system property {@code orthant.fanout}, which exists to compare the designs; see journal/fan-out.md. */

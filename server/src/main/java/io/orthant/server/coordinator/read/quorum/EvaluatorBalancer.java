@@ -24,7 +24,7 @@ final class EvaluatorBalancer {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** Below this utilization queueing costs less than a follower's delay and its occasional retry. */
-    private static final double MIN_BUSY_SHARE = Integer.getInteger("orthant.busy", 20) / 100.0;
+    private static final double MIN_BUSY_SHARE = 0.2;
 
     /** Above the noise of a measurement window. */
     private static final double MARGIN = 0.05;

@@ -32,8 +32,7 @@ public final class FrameService {
      * Rule F fails if the other replicas learn of a commit, and attest, after a follower has taken its version. Taking it
      * a little later costs less than the retry. See journal/evaluator-choice.md.
      */
-    private static final long FOLLOWER_DELAY_NANOS =
-            TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("orthant.delay", 2_000));
+    private static final long FOLLOWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private record Assignment(LocalReplica replica, long minimumIndex) {}
 
