@@ -34,6 +34,8 @@ With `from_id` and `to_id`, a count of a one-ID interval is a membership test, a
 dozen counts per user. A token without `export` may therefore use only bounds that are multiples of 65,536. Every range
 bound is such a multiple, so queries around an unavailable range still work.
 
+That rule held only for dense IDs: a hashed ID is alone in its 65,536 IDs. Bounds must now be range bounds.
+
 ## Loopback nodes and web pages
 
 Plain `curl -d` must work, and it sends a form content type. So the usual defence, requiring `application/json` to force a

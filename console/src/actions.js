@@ -18,6 +18,10 @@ const DOWNLOAD_URL_LIFETIME_MILLIS = 60_000;
 export function connectSaveButton(getExpression, handleSave) {
   const input = getElement("save-tag", HTMLInputElement);
   const submitButton = getElement("save-submit", HTMLButtonElement);
+  // A retry repeats its sequence, so that a save whose expression reads the saved tag applies once in each range.
+  const producerId = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  let sequence = 0;
+  let unfinishedSave = "";
   let isReplacementConfirmed = false;
   const setConfirmed = (/** @type {boolean} */ isConfirmed) => {
     isReplacementConfirmed = isConfirmed;
@@ -32,17 +36,25 @@ export function connectSaveButton(getExpression, handleSave) {
       dialog.showMessage(`This tag exists, with ${formatCount(existing.count)} users. Replace them?`, true);
       return false;
     }
+    const save = { tag, expression: getExpression() };
+    if (JSON.stringify(save) !== unfinishedSave) {
+      unfinishedSave = JSON.stringify(save);
+      sequence++;
+    }
     const { count } = await postJson("tags/save", {
-      tag,
-      expression: getExpression(),
+      ...save,
+      producer_id: producerId,
+      sequence,
       timeout_ms: SAVE_TIMEOUT_MILLIS,
     });
+    unfinishedSave = "";
     showNotification(`Saved ${formatCount(count)} users as ${tag}`);
     handleSave();
     return true;
   });
   input.addEventListener("input", () => setConfirmed(false));
   getElement("save", HTMLButtonElement).addEventListener("click", () => {
+    unfinishedSave = "";
     setConfirmed(false);
     dialog.open();
   });

@@ -203,6 +203,20 @@ test("saves an audience, asks before replacing a tag, and follows updates", asyn
   await waitForCount(page, selectUsers("sports").length);
 });
 
+test("applies a save once if its response is lost", async () => {
+  runOrthant(["save", "toggled", "sports"]);
+  const page = await openPage("#expression=NOT toggled");
+  await page.route("**/tags/save", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.locator("#save").click();
+  await page.getByLabel("Tag name").fill("toggled");
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Replace" }).click();
+  await page.getByText("The node is unreachable.").waitFor();
+  await page.getByRole("button", { name: "Replace" }).click();
+  await page.locator("#save-dialog").waitFor({ state: "hidden" });
+  assert.equal(runOrthant(["count", "toggled"]), String(USER_COUNT - selectUsers("sports").length));
+});
+
 test("downloads an export", async () => {
   const page = await openPage("#expression=churned");
   await page.locator("#export").click();

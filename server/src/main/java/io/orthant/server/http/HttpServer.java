@@ -110,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
     public static List<Endpoint> listEndpoints(
             NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
         return Stream.of(
-                        new QueryEndpoints(services.queries(), services.view()).listEndpoints(),
+                        new QueryEndpoints(services.queries(), services.writes(), services.view()).listEndpoints(),
                         new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
                         new TokenEndpoints(tokens).listEndpoints(),

@@ -2,7 +2,10 @@ package io.orthant.server.security;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.api.Json;
+import io.orthant.server.runtime.PrivateFiles;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,11 +60,9 @@ public final class AuditLog {
         ObjectNode line =
                 Json.MAPPER.createObjectNode().put("time", Instant.now().toString());
         line.setAll(Json.MAPPER.<ObjectNode>valueToTree(event));
-        Files.write(
-                file,
-                (line + "\n").getBytes(StandardCharsets.UTF_8),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
+        try (FileChannel channel = PrivateFiles.openFile(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            Channels.newOutputStream(channel).write((line + "\n").getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     private Path getRotatedFile(int generation) {

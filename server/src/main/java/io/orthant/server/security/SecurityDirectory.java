@@ -1,12 +1,18 @@
 package io.orthant.server.security;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.server.runtime.PrivateFiles;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -63,7 +69,7 @@ public final class SecurityDirectory {
                         "host " + TagNames.describe(host) + " is not a DNS name or IP address");
             }
         });
-        createPrivateDirectory(directory);
+        PrivateFiles.createMissingDirectory(directory);
         try {
             CertificateAuthority authority = loadOrCreateAuthority(directory);
             if (!Files.exists(directory.resolve(ADMIN_TOKEN))) {
@@ -77,7 +83,7 @@ public final class SecurityDirectory {
                 names.addAll(sharedNames);
                 KeyPair keys = CertificateAuthority.generateKeyPair();
                 Path hostDirectory = directory.resolve(host);
-                createPrivateDirectory(hostDirectory);
+                PrivateFiles.createMissingDirectory(hostDirectory);
                 writePem(
                         hostDirectory.resolve(NODE_KEY),
                         KEY_LABEL,
@@ -129,18 +135,14 @@ public final class SecurityDirectory {
         writePrivateFile(file, text.toString());
     }
 
-    private static void createPrivateDirectory(Path directory) throws IOException {
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    }
-
     private static void writePrivateFile(Path file, String content) throws IOException {
-        Path temporaryFile = Files.createTempFile(
-                file.getParent(),
-                "new-",
-                ".tmp",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(temporaryFile, content);
+        // Without the sync, a power loss could leave an empty key next to the certificates that it has signed.
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        try (FileChannel channel = PrivateFiles.openFile(temporaryFile, CREATE_NEW, WRITE)) {
+            Channels.newOutputStream(channel).write(content.getBytes(StandardCharsets.UTF_8));
+            channel.force(true);
+        }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,5 +23,7 @@ class AuditLogTest {
                 .asString()
                 .contains("\"id11\"");
         assertThat(directory.resolve("audit.log.9")).content().contains("\"id2\"");
+        assertThat(Files.getPosixFilePermissions(directory.resolve("audit.log")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 }

@@ -111,9 +111,15 @@ class SecurityTest {
     void countRoleCannotSingleOutUsers() {
         String query = "{'expression': 'a', 'from_id': 1, 'to_id': 2}";
         ApiClient analyst = createClient("analyst", "count");
-        analyst.post("/v1/count", query).expectProblem(403, "forbidden", "65536");
-        analyst.get("/v1/tags?to_id=2").expectProblem(403, "forbidden", "65536");
+        analyst.post("/v1/count", query).expectProblem(403, "forbidden", "range bounds");
+        analyst.get("/v1/tags?to_id=2").expectProblem(403, "forbidden", "range bounds");
+        // A hashed ID is alone in its chunk.
+        String chunkQuery = "{'expression': 'a', 'from_id': 1099511627776, 'to_id': 1099511693312}";
+        analyst.post("/v1/count", chunkQuery).expectProblem(403, "forbidden", "range bounds");
+        admin.post("/v1/admin/split", "{'at_id': 65536}").expectJson("{}");
         analyst.post("/v1/count", "{'expression': 'a', 'to_id': 65536}").expectJson("{'count': 2}");
+        analyst.post("/v1/count", "{'expression': 'a AND', 'to_id': 65536}")
+                .expectProblem(400, "invalid_expression", "position");
         createClient("marketer", "export").post("/v1/count", query).expectJson("{'count': 1}");
     }
 
@@ -162,7 +168,8 @@ class SecurityTest {
     @Test
     void auditsSensitiveCallsAndStoresNoToken() throws IOException {
         ApiClient exporter = createClient("audited", "export");
-        exporter.post("/v1/export", "{'expression': 'a OR a'}").expectSuccess();
+        String expression = " ".repeat(10_000) + "a OR a";
+        exporter.post("/v1/export", "{'expression': '" + expression + "'}").expectSuccess();
         exporter.post("/v1/tags/drop", "{'tag': 'a'}").expectProblem(403, "forbidden", "write");
         admin.post("/v1/users/delete", "{'user_ids': [987654321987]}").expectJson("{}");
         List<String> events = new ArrayList<>();
@@ -175,8 +182,8 @@ class SecurityTest {
         }
         assertThat(events)
                 .endsWith(
-                        "audited POST /v1/export started {\"expression\":\"a OR a\"}",
-                        "audited POST /v1/export succeeded {\"expression\":\"a OR a\"}",
+                        "audited POST /v1/export started {\"expression\":\"" + expression + "\"}",
+                        "audited POST /v1/export succeeded {\"expression\":\"" + expression + "\"}",
                         "audited POST /v1/tags/drop forbidden {}",
                         "bootstrap POST /v1/users/delete started {\"user_ids\":\"1 IDs\"}",
                         "bootstrap POST /v1/users/delete succeeded {\"user_ids\":\"1 IDs\"}");

@@ -16,6 +16,7 @@ import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.ExportPlan;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
@@ -31,6 +32,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,12 +73,12 @@ public final class QueryEndpoints {
     /** An ID as a long and, during encoding, twice as text. */
     private static final int RESPONSE_BYTES_PER_USER = 32;
 
-    private static final long CHUNK_SIZE = 1L << IdInterval.CHUNK_BITS;
-
     private final QueryCoordinator queries;
+    private final WriteCoordinator writes;
     private final ClusterView view;
 
-    public QueryEndpoints(QueryCoordinator queries, ClusterView view) {
+    public QueryEndpoints(QueryCoordinator queries, WriteCoordinator writes, ClusterView view) {
+        this.writes = writes;
         this.queries = queries;
         this.view = view;
     }
@@ -124,7 +126,7 @@ public final class QueryEndpoints {
                         this::planExport));
     }
 
-    private static Endpoint createAggregate(String path, Execution execution, Query query, Field<?>... fields) {
+    private Endpoint createAggregate(String path, Execution execution, Query query, Field<?>... fields) {
         return Endpoint.ofApi(path, Role.COUNT, Input.JSON, addQueryFields(fields), execution, toHandler(query));
     }
 
@@ -139,23 +141,37 @@ public final class QueryEndpoints {
         return allFields;
     }
 
-    private static Endpoint.Handler toHandler(Query query) {
-        return request -> request.cancelOnDisconnect(query.start(request.getParameters(), getReadOptions(request)));
+    private Endpoint.Handler toHandler(Query query) {
+        return request -> {
+            ReadOptions options = getReadOptions(request);
+            if (options.interval().equals(IdInterval.ALL)
+                    || Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)) {
+                return request.cancelOnDisconnect(query.start(request.getParameters(), options));
+            }
+            // Asynchronous, because parsing must stay off the node's event loop.
+            return writes.listRangeFirstIds().thenComposeAsync(firstIds -> {
+                requireRangeBounds(options.interval(), firstIds);
+                return request.cancelOnDisconnect(query.start(request.getParameters(), options));
+            });
+        };
+    }
+
+    /** Two counts whose bounds differ by one user reveal that user's tags, and a sparse ID is alone in its chunk. */
+    private static void requireRangeBounds(IdInterval interval, long[] rangeFirstIds) {
+        Long toId = interval.getToId();
+        if (Arrays.binarySearch(rangeFirstIds, interval.firstId()) < 0
+                || (toId != null && Arrays.binarySearch(rangeFirstIds, toId) < 0)) {
+            throw new OrthantException(
+                    ErrorCode.FORBIDDEN,
+                    "without the role \"export\", from_id and to_id must be range bounds from /v1/ranges,"
+                            + " because the counts of other intervals reveal user IDs");
+        }
     }
 
     static ReadOptions getReadOptions(Request request) {
         Parameters parameters = request.getParameters();
-        IdInterval interval = parameters.getInterval();
-        // The count of an interval of one ID tells whether that user is in the audience.
-        boolean isAligned = interval.firstId() % CHUNK_SIZE == 0 && (interval.lastId() + 1) % CHUNK_SIZE == 0;
-        if (!isAligned && !Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)) {
-            throw new OrthantException(
-                    ErrorCode.FORBIDDEN,
-                    "without the role \"export\", from_id and to_id must be multiples of " + CHUNK_SIZE
-                            + ", because the counts of narrower intervals reveal user IDs");
-        }
         return new ReadOptions(
-                interval,
+                parameters.getInterval(),
                 parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
                 request.getTimeout(DEFAULT_TIMEOUT).toMillis());
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,9 @@ public final class RequestRecorder {
 
     /** In an overload every query is slow, and logging each one would add to it. */
     private static final long SLOW_QUERY_LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Keeps one request from filling the log. The audit log has no such limit, since padding could hide an export. */
+    private static final int MAX_SLOW_QUERY_CHARS = 4096;
 
     /** Few buckets keep the scrape of 1,000 nodes small; the latency targets are among the bounds. */
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(2, 5, 10, 25, 50, 100, 250, 1000, 5000, 30_000)
@@ -101,7 +105,11 @@ public final class RequestRecorder {
                     key.outcome(),
                     getPrincipalName(request),
                     request.getClientAddress(),
-                    Json.MAPPER.valueToTree(request.getParameters().summarize()));
+                    StringUtils.abbreviate(
+                            Json.MAPPER
+                                    .valueToTree(request.getParameters().summarize())
+                                    .toString(),
+                            MAX_SLOW_QUERY_CHARS));
         }
     }
 

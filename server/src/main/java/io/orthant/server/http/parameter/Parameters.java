@@ -44,9 +44,6 @@ public final class Parameters {
     /** The parts of Jackson's messages that name its configuration. */
     private static final Pattern LIBRARY_DETAILS = Pattern.compile("Source: [^;]*; |, from `[^`]*`");
 
-    /** Keeps one request from filling a log. */
-    private static final int MAX_LOGGED_CHARS = 4096;
-
     private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
 
     private Parameters() {}
@@ -200,8 +197,7 @@ public final class Parameters {
                     case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
                     default -> value.toString();
                 };
-                summary.put(
-                        name, text.length() > MAX_LOGGED_CHARS ? text.substring(0, MAX_LOGGED_CHARS) + "..." : text);
+                summary.put(name, text);
             }
         });
         return summary;
