@@ -261,7 +261,7 @@ final class Membership {
         } else {
             check.silentSeeds.forEach(this::requestJoin);
             environment.loop().schedule(MIN_JOIN_PERIOD_NANOS, () -> {
-                if (seedCheck != null && seedCheck.result == check.result) {
+                if (seedCheck != null && seedCheck.result.equals(check.result)) {
                     advanceSeedCheck(seedCheck);
                 }
             });

@@ -185,11 +185,32 @@ class ControllerTest {
     }
 
     @Test
+    void sequentialWritesAreCutAheadAndHashedIdsStayInFewRanges() {
+        PlacementCluster sequential = PlacementCluster.found(8, 5, 0);
+        for (long firstId = 0; firstId < 20 * CHUNK; firstId += 4096) {
+            sequential.await(sequential.addUsers(
+                    "a", LongStream.range(firstId, firstId + 4096).toArray()));
+            sequential.simulation.runFor(Duration.ofMillis(95));
+        }
+        assertThat(sequential.listRanges()).hasSize(3);
+
+        PlacementCluster hashed = PlacementCluster.found(9, 3, 0);
+        SplittableRandom random = new SplittableRandom(9);
+        for (int i = 0; i < 100; i++) {
+            hashed.await(
+                    hashed.addUsers("a", random.longs(2000, 0, Long.MAX_VALUE).toArray()));
+            hashed.simulation.runFor(Duration.ofMillis(95));
+        }
+        hashed.runFor(20);
+        assertThat(hashed.listRanges()).hasSizeBetween(2, 8);
+    }
+
+    @Test
     void parallelImportsFindTheirRangesCutAndPlaced() {
         PlacementCluster cluster = PlacementCluster.found(7, 12, 3);
         List<CompletableFuture<Void>> preparations = new ArrayList<>();
         for (int i = 0; i < 48; i++) {
-            IdInterval interval = new IdInterval(i * 16 * CHUNK, (i + 1) * 16 * CHUNK - 1);
+            IdInterval interval = new IdInterval(i * CHUNK * 16, (i + 1) * CHUNK * 16 - 1);
             preparations.add(cluster.getAdmin("n" + i % 12).prepareImport(interval, 90_000_000));
         }
         long startNanos = cluster.simulation.getNanoTime();

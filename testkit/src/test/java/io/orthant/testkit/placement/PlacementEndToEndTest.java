@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Changes the shape of a cluster of real processes while a client writes and checks every count. */
 class PlacementEndToEndTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int CHUNK = 1 << 16;
 
     /** Adds random users of one interval as fast as one request at a time allows, and counts after each request. */
