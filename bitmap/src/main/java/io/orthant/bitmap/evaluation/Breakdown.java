@@ -22,7 +22,7 @@ final class Breakdown {
     Breakdown(Audience audience, Workspace workspace) {
         this.audience = audience;
         scratch = workspace.scratch;
-        cursor = workspace.acquireLeaf().cursor;
+        cursor = workspace.acquireCursor();
     }
 
     /** Returns an estimate of the nanoseconds spent so far. */

@@ -4,6 +4,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.TagCursor;
+import java.util.Arrays;
 
 /**
  * Counts per user in how many operands it occurs, with one bitset per binary digit. For {@code AT_LEAST} the counters
@@ -19,18 +20,20 @@ final class CounterNode implements Node {
     private final int threshold;
 
     private final long[] digits;
+    private final boolean hasWidePattern;
 
     CounterNode(Scratch scratch, Operands operands, int threshold) {
         this.scratch = scratch;
         this.operands = operands;
         this.threshold = threshold;
+        hasWidePattern = Arrays.stream(operands.nodes).anyMatch(WidePattern.class::isInstance);
         digits = new long[Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(threshold - 1))];
     }
 
     @Override
     public boolean load(long chunkIndex) {
-        operands.load(chunkIndex);
-        return operands.loadedTagCount + operands.loadedNodeCount >= threshold;
+        return operands.load(chunkIndex) > 0
+                && (hasWidePattern || operands.loadedTagCount + operands.loadedNodeCount >= threshold);
     }
 
     @Override
@@ -46,25 +49,19 @@ final class CounterNode implements Node {
             }
         }
         for (int index = 0; index < operands.loadedTagCount; index++) {
-            TagCursor tag = operands.getLoadedTag(index);
-            if (tag.getMaxCardinality() <= MAX_SCALAR_CARDINALITY) {
-                incrementValues(carry, tag.appendValues(carry, 0), overflow);
-            } else {
-                Bitsets.clear(carry);
-                tag.addTo(carry);
-                incrementBitset(carry, overflow);
-            }
+            incrementTag(operands.getLoadedTag(index), carry, overflow);
         }
         for (int index = 0; index < operands.nodes.length; index++) {
-            if (operands.isNodeLoaded[index]) {
+            if (operands.isNodeLoaded[index] && operands.nodes[index] instanceof WidePattern pattern) {
+                pattern.forEachTag(tag -> incrementTag(tag, carry, overflow));
+            } else if (operands.isNodeLoaded[index]) {
                 operands.nodes[index].evaluate(carry);
                 incrementBitset(carry, overflow);
             }
         }
         long result = threshold == 1 ? digits[0] : overflow;
         if (target != 0) {
-            Bitsets.clear(target);
-            Bitsets.addAll(target, result);
+            Bitsets.copy(target, result);
         }
         int cardinality = Bitsets.count(result);
         scratch.popTo(depth);
@@ -74,6 +71,16 @@ final class CounterNode implements Node {
     @Override
     public long findNextChunk(long from) {
         return operands.findNextChunk(from);
+    }
+
+    private void incrementTag(TagCursor tag, long carry, long overflow) {
+        if (tag.getMaxCardinality() <= MAX_SCALAR_CARDINALITY) {
+            incrementValues(carry, tag.appendValues(carry, 0), overflow);
+        } else {
+            Bitsets.clear(carry);
+            tag.addTo(carry);
+            incrementBitset(carry, overflow);
+        }
     }
 
     private void incrementBitset(long carry, long overflow) {

@@ -60,7 +60,7 @@ public final class Evaluator {
     public long[] countAll(List<Plan> plans, RangeVersion version, IdInterval interval) {
         long[] counts = new long[plans.size()];
         for (int from = 0, to; from < counts.length; from = to) {
-            // A pattern may need a cursor for every tag, so at most one such plan is open at a time.
+            // A pattern may need all cursors, so at most one such plan is open at a time.
             to = from + 1;
             while (to < Math.min(counts.length, from + MAX_SHARED_PLANS)
                     && !plans.get(to).hasPatterns()) {
@@ -201,7 +201,7 @@ public final class Evaluator {
 
     private ChunkScan[] openScans(List<Plan> plans, RangeVersion version, IdInterval interval) {
         if (plans.size() > 1) {
-            workspace.shareLeaves();
+            workspace.shareCursors();
         }
         ChunkScan[] scans = new ChunkScan[plans.size()];
         Arrays.setAll(scans, index -> new ChunkScan(workspace, plans.get(index), version, interval));

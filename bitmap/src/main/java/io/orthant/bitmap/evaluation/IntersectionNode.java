@@ -24,7 +24,7 @@ final class IntersectionNode implements Node {
     private final Operands[] clauses;
 
     private final int unionCount;
-    /** Per clause, the bitset that collects everything that is not streamed, or 0. */
+    /** Per clause, the bitset that collects everything that is not read in place, or 0. */
     private final long[] bitsets;
     /** The indexes of the unions, smallest first. */
     private final int[] order;
@@ -32,8 +32,6 @@ final class IntersectionNode implements Node {
     // Per clause, the concatenation of its tags' lists.
     private final long[] valueLists;
     private final int[] valueCounts;
-
-    private long chunkIndex;
 
     IntersectionNode(Workspace workspace, Operands[] clauses) {
         this.workspace = workspace;
@@ -49,7 +47,7 @@ final class IntersectionNode implements Node {
 
     @Override
     public boolean load(long chunkIndex) {
-        this.chunkIndex = chunkIndex;
+
         // An insertion sort from the previous chunk's order, which rarely changes.
         for (int position = 0; position < unionCount; position++) {
             int clause = order[position];
@@ -137,9 +135,9 @@ final class IntersectionNode implements Node {
     private int combineBitsets(long target) {
         // Nested nodes use the same pass, so they run before it has operands.
         for (int index = 0; index < clauses.length; index++) {
-            bitsets[index] = 0;
             if (clauses[index].loadedNodeCount > 0) {
-                clauses[index].addNodesTo(provideBitset(index), scratch);
+                bitsets[index] = scratch.pushCleared();
+                clauses[index].addNodesTo(bitsets[index], scratch);
             }
         }
         for (int index = 0; index < clauses.length; index++) {
@@ -147,58 +145,72 @@ final class IntersectionNode implements Node {
                 collectOperands(index);
             }
         }
+        workspace.loader.flush();
         for (int index = 0; index < clauses.length; index++) {
-            if (clauses[index].maxCardinality > 0) {
-                scatterLists(index);
+            if (clauses[index].maxCardinality > 0 && bitsets[index] != 0) {
+                fillBitset(index);
             }
         }
-        workspace.finishCopies();
         return workspace.pass.execute(target);
     }
 
-    /** Adds a clause to the pass. Leaves in it only the tags that are neither copied nor concatenated. */
+    /** Adds a clause to the pass. Leaves in it only the tags that are neither read in place nor concatenated. */
     private void collectOperands(int clauseIndex) {
         Operands clause = clauses[clauseIndex];
         long values = scratch.push();
         int valueCount = 0;
         int remainingCount = 0;
         for (int index = 0; index < clause.loadedTagCount; index++) {
-            Leaf leaf = clause.getLoadedLeaf(index);
-            if (canAppend(leaf.cursor, valueCount)) {
-                valueCount = leaf.cursor.appendLists(values, valueCount);
-            } else if (leaf.cursor.isBitset() && workspace.beginCopy(leaf, chunkIndex)) {
-                workspace.pass.addOperand(leaf.block);
-            } else {
-
-                clause.loadedTags[remainingCount++] = clause.loadedTags[index];
+            TagCursor tag = clause.getLoadedTag(index);
+            if (canAppend(tag, valueCount)) {
+                valueCount = tag.appendLists(values, valueCount);
+                continue;
             }
+            long mapped = tag.getMappedBitset();
+            if (mapped != 0) {
+                workspace.loader.add(mapped);
+            }
+            if (mapped != 0 && !tag.hasEdits()) {
+                workspace.pass.addOperand(mapped);
+                continue;
+            }
+            // A bitset goes first, where it is copied instead of added.
+            int tagIndex = clause.loadedTags[index];
+            int position = tag.isBitset() ? 0 : remainingCount;
+            clause.loadedTags[remainingCount++] = clause.loadedTags[position];
+            clause.loadedTags[position] = tagIndex;
         }
         clause.loadedTagCount = remainingCount;
         valueLists[clauseIndex] = values;
         valueCounts[clauseIndex] = valueCount;
-        if (valueCount > 0 || remainingCount > 0 || bitsets[clauseIndex] != 0) {
-            workspace.pass.addOperand(provideBitset(clauseIndex));
+        if (clause.loadedNodeCount == 0) {
+            bitsets[clauseIndex] = valueCount > 0 || remainingCount > 0 ? scratch.push() : 0;
+        }
+        if (bitsets[clauseIndex] != 0) {
+            workspace.pass.addOperand(bitsets[clauseIndex]);
         }
         workspace.pass.endClause(clauseIndex == unionCount);
     }
 
-    private void scatterLists(int clauseIndex) {
+    private void fillBitset(int clauseIndex) {
         Operands clause = clauses[clauseIndex];
-        ValueLists.scatter(bitsets[clauseIndex], valueLists[clauseIndex], valueCounts[clauseIndex]);
-        for (int index = 0; index < clause.loadedTagCount; index++) {
-            clause.getLoadedTag(index).addTo(bitsets[clauseIndex]);
+        long bitset = bitsets[clauseIndex];
+        int index = 0;
+        if (clause.loadedNodeCount == 0
+                && clause.loadedTagCount > 0
+                && clause.getLoadedTag(0).isBitset()) {
+            clause.getLoadedTag(index++).copyTo(bitset);
+        } else if (clause.loadedNodeCount == 0) {
+            Bitsets.clear(bitset);
         }
+        for (; index < clause.loadedTagCount; index++) {
+            clause.getLoadedTag(index).addTo(bitset);
+        }
+        ValueLists.scatter(bitset, valueLists[clauseIndex], valueCounts[clauseIndex]);
     }
 
     /** One long loop over the concatenated lists of a clause mispredicts its end once, not once per list. */
     private static boolean canAppend(TagCursor tag, int valueCount) {
         return tag.isConcatenation() && valueCount + tag.getMaxCardinality() <= ValueLists.MAX_COUNT;
-    }
-
-    private long provideBitset(int clauseIndex) {
-        if (bitsets[clauseIndex] == 0) {
-            bitsets[clauseIndex] = scratch.pushCleared();
-        }
-        return bitsets[clauseIndex];
     }
 }

@@ -6,7 +6,7 @@ import io.orthant.bitmap.storage.TagCursor;
 
 /** The bound operands of a union or a counter. */
 final class Operands {
-    final Leaf[] tags;
+    final TagCursor[] tags;
     final Node[] nodes;
 
     /** After {@link #load}: the indexes of the tags that may have members in the chunk. */
@@ -20,7 +20,7 @@ final class Operands {
     /** After {@link #load}: an upper bound of the union's cardinality, {@link Bitsets#BITS} unless all are lists. */
     int maxCardinality;
 
-    Operands(Leaf[] tags, Node[] nodes) {
+    Operands(TagCursor[] tags, Node[] nodes) {
         this.tags = tags;
         this.nodes = nodes;
         loadedTags = new int[tags.length];
@@ -32,7 +32,7 @@ final class Operands {
         long bound = 0;
         int count = 0;
         for (int index = 0; index < tags.length; index++) {
-            int cardinality = tags[index].cursor.load(chunkIndex);
+            int cardinality = tags[index].load(chunkIndex);
             loadedTags[count] = index;
             count += -cardinality >>> 31;
             bound += cardinality;
@@ -47,12 +47,8 @@ final class Operands {
         return maxCardinality;
     }
 
-    Leaf getLoadedLeaf(int index) {
-        return tags[loadedTags[index]];
-    }
-
     TagCursor getLoadedTag(int index) {
-        return getLoadedLeaf(index).cursor;
+        return tags[loadedTags[index]];
     }
 
     /** Adds the results of the loaded nodes to {@code bitset}. */
@@ -70,7 +66,7 @@ final class Operands {
     long findNextChunk(long from) {
         long next = TagCursor.NO_CHUNK;
         for (int index = 0; index < tags.length && next > from; index++) {
-            next = Math.min(next, tags[index].cursor.findNextChunk(from));
+            next = Math.min(next, tags[index].findNextChunk(from));
         }
         for (int index = 0; index < nodes.length && next > from; index++) {
             next = Math.min(next, nodes[index].findNextChunk(from));

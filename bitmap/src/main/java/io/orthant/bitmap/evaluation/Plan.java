@@ -7,39 +7,32 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.Selector;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /** A compiled expression. It is immutable and independent of any range, so threads and ranges share it. */
 public final class Plan implements Selector {
+    /** Each union of an intersection takes two scratch blocks at the same time, so longer ones are nested. */
+    private static final int MAX_UNIONS = 32;
+
     private static final Term KNOWN_USERS = new Term.Tag(TagKey.KNOWN_USERS);
 
     final Term.Intersection root;
     final TagKey[] keys;
-    private final List<String> prefixes;
+    private final boolean hasPatterns;
 
     private Plan(Expression expression) {
         root = compileIntersection(expression);
         keys = expression.listTags().stream().map(TagKey::of).toArray(TagKey[]::new);
-        prefixes = expression.listPrefixes();
+        hasPatterns = !expression.listPrefixes().isEmpty();
     }
 
     public static Plan compile(Expression expression) {
         return new Plan(expression);
     }
 
-    /** Returns whether the plan contains a prefix pattern, whose cost is unbounded. */
-    public boolean hasPatterns() {
-        return !prefixes.isEmpty();
-    }
-
-    /** Returns whether {@code version} knows every tag that the plan names, and a tag for each pattern. */
-    public boolean hasAllOperands(RangeVersion version) {
-        for (TagKey key : keys) {
-            if (!version.hasTag(key)) {
-                return false;
-            }
-        }
-        return prefixes.isEmpty() || prefixes.stream().allMatch(version::hasTagWithPrefix);
+    boolean hasPatterns() {
+        return hasPatterns;
     }
 
     @Override
@@ -54,7 +47,18 @@ public final class Plan implements Selector {
         List<List<Term>> unions = new ArrayList<>();
         List<Term> excluded = new ArrayList<>();
         collectClauses(expression, unions, excluded);
-        return new Term.Intersection(unions.isEmpty() ? List.of(List.of(KNOWN_USERS)) : unions, excluded);
+        return createIntersection(
+                unions.isEmpty() ? List.of(List.of(KNOWN_USERS)) : List.copyOf(new LinkedHashSet<>(unions)),
+                List.copyOf(new LinkedHashSet<>(excluded)));
+    }
+
+    private static Term.Intersection createIntersection(List<List<Term>> unions, List<Term> excluded) {
+        if (unions.size() <= MAX_UNIONS) {
+            return new Term.Intersection(unions, excluded);
+        }
+        List<List<Term>> outer = new ArrayList<>(unions.subList(0, MAX_UNIONS));
+        outer.add(List.of(createIntersection(unions.subList(MAX_UNIONS, unions.size()), List.of())));
+        return new Term.Intersection(outer, excluded);
     }
 
     private static void collectClauses(Expression expression, List<List<Term>> unions, List<Term> excluded) {
@@ -73,6 +77,7 @@ public final class Plan implements Selector {
         }
         return expression.getChildren().stream()
                 .flatMap(operand -> compileUnion(operand).stream())
+                .distinct()
                 .toList();
     }
 

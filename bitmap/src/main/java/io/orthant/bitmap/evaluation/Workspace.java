@@ -1,6 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
-import io.orthant.bitmap.kernel.BitsetCopier;
+import io.orthant.bitmap.kernel.BitsetLoader;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,107 +19,79 @@ import org.jspecify.annotations.Nullable;
  * cursors keep the version's files mapped.
  */
 final class Workspace implements AutoCloseable {
-    /** Enough for a shared pass of typical queries; a wide pattern allocates the rest. */
-    private static final int MAX_POOLED_LEAVES = 1024;
+    /** A pattern that would take an evaluation past this many cursors, about 3 MB, becomes a {@link WidePattern}. */
+    static final int MAX_CURSORS = 8192;
 
-    /** 2 MiB; further bitsets are added to their clause one by one. */
-    private static final int MAX_LEAF_BLOCKS = 256;
+    /** Enough for a shared pass of typical queries. */
+    private static final int MAX_POOLED_CURSORS = 1024;
 
     /** The lists of more tags would evict each other from the L2 cache. */
-    private static final int MAX_PREFETCHED_LEAVES = 256;
+    private static final int MAX_PREFETCHED_CURSORS = 64;
 
-    private static final Node[] NO_NODES = {};
+    /** 1 MiB; further wide patterns visit their tags once per chunk. */
+    private static final int MAX_WINDOW_BLOCKS = 8 * WidePattern.WINDOW_CHUNKS;
 
     final Scratch scratch = new Scratch();
     final FusedPass pass = new FusedPass();
-    /** Receives the results of prefetching loads, so that the JIT keeps them. */
-    int prefetchSink;
+    final BitsetLoader loader = new BitsetLoader();
 
-    private final Scratch leafBlocks = new Scratch();
-    private final BitsetCopier copier = new BitsetCopier();
-    private final Leaf[] unfinishedCopies = new Leaf[MAX_LEAF_BLOCKS];
-    private int unfinishedCount;
-
-    private final List<Leaf> leaves = new ArrayList<>();
-    private int usedLeafCount;
-    private long nextPrefetchChunk;
+    private final Scratch windowBlocks = new Scratch();
+    private final List<TagCursor> cursors = new ArrayList<>();
+    private int usedCursorCount;
     /** Null unless several plans are bound. */
-    private @Nullable Map<TagKey, Leaf> sharedLeaves;
+    private @Nullable Map<TagKey, TagCursor> sharedCursors;
 
-    /** Makes the plans that are bound from now on share their leaves. They must all be bound to the same version. */
-    void shareLeaves() {
-        sharedLeaves = new HashMap<>();
+    private long nextPrefetchChunk;
+
+    @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
+    private int prefetchSink;
+
+    /** Makes the plans that are bound from now on, all to the same version, open each tag only once. */
+    void shareCursors() {
+        sharedCursors = new HashMap<>();
     }
 
     /** Opens cursors for the tags of {@code plan}. */
     Node bind(Plan plan, RangeVersion version) {
-        prefetchSink += LOOKUP ? version.prefetch(plan.keys) : 0;
+        prefetchSink += version.prefetch(plan.keys);
         return bindIntersection(plan.root, version);
     }
 
-    private static final boolean LOOKUP = !Boolean.getBoolean("tune.nolookup");
-    private static final boolean PREFETCH = !Boolean.getBoolean("tune.noprefetch");
-
-    Leaf acquireLeaf() {
-        if (usedLeafCount == leaves.size()) {
-            leaves.add(new Leaf(new TagCursor(scratch)));
+    TagCursor acquireCursor() {
+        if (usedCursorCount == cursors.size()) {
+            cursors.add(new TagCursor(scratch));
         }
-        Leaf leaf = leaves.get(usedLeafCount++);
-        leaf.block = 0;
-        leaf.copiedChunk = -1;
-        return leaf;
+        return cursors.get(usedCursorCount++);
+    }
+
+    int getUsedCursorCount() {
+        return usedCursorCount;
     }
 
     /** Call before evaluating a chunk. Loads the lists of all tags ahead, since one by one their cache misses add up. */
     void prefetchLists(long chunkIndex) {
-        if (chunkIndex >= nextPrefetchChunk && PREFETCH) {
+        if (chunkIndex >= nextPrefetchChunk) {
             nextPrefetchChunk = chunkIndex + TagCursor.PREFETCH_CHUNKS - chunkIndex % TagCursor.PREFETCH_CHUNKS;
-            for (int index = 0; index < Math.min(usedLeafCount, MAX_PREFETCHED_LEAVES); index++) {
-                prefetchSink += leaves.get(index).cursor.prefetch(chunkIndex);
+            for (int index = 0; index < Math.min(usedCursorCount, MAX_PREFETCHED_CURSORS); index++) {
+                prefetchSink += cursors.get(index).prefetch(chunkIndex);
             }
         }
-    }
-
-    /** Makes the leaf's block hold its loaded chunk after {@link #finishCopies}; returns false if no block is left. */
-    boolean beginCopy(Leaf leaf, long chunkIndex) {
-        if (leaf.block == 0) {
-            if (leafBlocks.getDepth() == MAX_LEAF_BLOCKS) {
-                return false;
-            }
-            leaf.block = leafBlocks.push();
-        }
-        if (leaf.copiedChunk != chunkIndex) {
-            leaf.copiedChunk = chunkIndex;
-            leaf.cursor.beginCopy(leaf.block, copier);
-
-            unfinishedCopies[unfinishedCount++] = leaf;
-        }
-        return true;
-    }
-
-    void finishCopies() {
-        copier.flush();
-        for (int index = 0; index < unfinishedCount; index++) {
-            unfinishedCopies[index].cursor.finishCopy(unfinishedCopies[index].block);
-        }
-        unfinishedCount = 0;
     }
 
     @Override
     public void close() {
-        for (int index = 0; index < usedLeafCount; index++) {
-            leaves.get(index).cursor.close();
+        for (int index = 0; index < usedCursorCount; index++) {
+            cursors.get(index).close();
         }
-        usedLeafCount = 0;
+        usedCursorCount = 0;
+        if (cursors.size() > MAX_POOLED_CURSORS) {
+            cursors.subList(MAX_POOLED_CURSORS, cursors.size()).clear();
+        }
+        sharedCursors = null;
         nextPrefetchChunk = 0;
-        if (leaves.size() > MAX_POOLED_LEAVES) {
-            leaves.subList(MAX_POOLED_LEAVES, leaves.size()).clear();
-        }
-        sharedLeaves = null;
-        unfinishedCount = 0;
-        copier.reset();
+        loader.reset();
         pass.reset();
-        leafBlocks.popTo(0);
+        windowBlocks.popTo(0);
         scratch.popTo(0);
         Reference.reachabilityFence(this);
     }
@@ -126,38 +99,53 @@ final class Workspace implements AutoCloseable {
     private Node bindIntersection(Term.Intersection term, RangeVersion version) {
         Operands[] clauses = new Operands[term.unions().size() + 1];
         for (int index = 0; index < clauses.length - 1; index++) {
-            clauses[index] = bindOperands(term.unions().get(index), version);
+            clauses[index] = bindOperands(term.unions().get(index), version, true);
         }
-        clauses[clauses.length - 1] = bindOperands(term.excluded(), version);
+        clauses[clauses.length - 1] = bindOperands(term.excluded(), version, true);
         return new IntersectionNode(this, clauses);
     }
 
-    private Operands bindOperands(List<Term> terms, RangeVersion version) {
-        List<Leaf> tags = new ArrayList<>(terms.size());
+    private Operands bindOperands(List<Term> terms, RangeVersion version, boolean isUnion) {
+        List<TagCursor> tags = new ArrayList<>(terms.size());
         List<Node> nodes = new ArrayList<>();
         for (Term term : terms) {
             switch (term) {
-                case Term.Tag tag -> bindTag(tag.key(), version, tags);
-                case Term.Pattern pattern ->
-                    version.streamTags(pattern.prefix(), null).forEach(key -> bindTag(key, version, tags));
+                case Term.Tag tag -> tags.add(bindTag(tag.key(), version));
+                case Term.Pattern(String prefix) -> {
+                    int freeCount = Math.max(0, MAX_CURSORS - usedCursorCount);
+                    List<TagKey> keys = version.streamTags(prefix, null)
+                            .limit(freeCount + 1L)
+                            .toList();
+                    if (keys.size() <= freeCount) {
+                        keys.forEach(key -> tags.add(bindTag(key, version)));
+                    } else {
+                        nodes.add(new WidePattern(this, version, prefix, isUnion ? acquireWindow() : new long[0]));
+                    }
+                }
                 case Term.Intersection intersection -> nodes.add(bindIntersection(intersection, version));
-                case Term.AtLeast atLeast ->
-                    nodes.add(new CounterNode(scratch, bindOperands(atLeast.operands(), version), atLeast.threshold()));
-                case Term.Xor xor -> nodes.add(new CounterNode(scratch, bindOperands(xor.operands(), version), 1));
+                case Term.AtLeast(int threshold, List<Term> operands) ->
+                    nodes.add(new CounterNode(scratch, bindOperands(operands, version, false), threshold));
+                case Term.Xor xor ->
+                    nodes.add(new CounterNode(scratch, bindOperands(xor.operands(), version, false), 1));
             }
         }
-        return new Operands(tags.toArray(new Leaf[0]), nodes.toArray(NO_NODES));
+        return new Operands(tags.toArray(new TagCursor[0]), nodes.toArray(new Node[0]));
     }
 
-    private void bindTag(TagKey key, RangeVersion version, List<Leaf> tags) {
-        Leaf leaf = sharedLeaves == null ? null : sharedLeaves.get(key);
-        if (leaf == null) {
-            leaf = acquireLeaf();
-            leaf.cursor.open(version, key);
-            if (sharedLeaves != null) {
-                sharedLeaves.put(key, leaf);
+    private TagCursor bindTag(TagKey key, RangeVersion version) {
+        TagCursor cursor = sharedCursors == null ? null : sharedCursors.get(key);
+        if (cursor == null) {
+            cursor = acquireCursor();
+            cursor.open(version, key);
+            if (sharedCursors != null) {
+                sharedCursors.put(key, cursor);
             }
         }
-        tags.add(leaf);
+        return cursor;
+    }
+
+    private long[] acquireWindow() {
+        int length = windowBlocks.getDepth() < MAX_WINDOW_BLOCKS ? WidePattern.WINDOW_CHUNKS : 0;
+        return LongStream.generate(windowBlocks::push).limit(length).toArray();
     }
 }

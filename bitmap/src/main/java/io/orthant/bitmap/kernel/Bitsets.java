@@ -28,9 +28,6 @@ public final class Bitsets {
     public static final long FULL =
             Arena.global().allocate(BYTES, ALIGNMENT).fill((byte) -1).address();
 
-    /** A read-only bitset with no bit set. */
-    static final long EMPTY = Arena.global().allocate(BYTES, ALIGNMENT).address();
-
     static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     static final int VECTOR_BYTES = SPECIES.vectorByteSize();
 
@@ -38,13 +35,20 @@ public final class Bitsets {
 
     public static void clear(long target) {
         LongVector zero = LongVector.zero(SPECIES);
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             zero.intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
         }
     }
 
+    public static void copy(long target, long source) {
+        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER)
+                    .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
+        }
+    }
+
     public static void addAll(long target, long source) {
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER)
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER))
                     .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
@@ -52,7 +56,7 @@ public final class Bitsets {
     }
 
     public static void removeAll(long target, long source) {
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER)
                     .not()
                     .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER))
@@ -62,7 +66,7 @@ public final class Bitsets {
 
     /** A half adder per bit: leaves the sum in {@code digit} and the new carry in {@code carry}. */
     public static void addCarry(long digit, long carry) {
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             long digitAddress = (digit & ADDRESS_MASK) + offset;
             long carryAddress = (carry & ADDRESS_MASK) + offset;
             LongVector digits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digitAddress, ORDER);
@@ -78,7 +82,7 @@ public final class Bitsets {
 
     public static int countIntersection(long left, long right) {
         LongVector counts = LongVector.zero(SPECIES);
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             counts = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (left & ADDRESS_MASK) + offset, ORDER)
                     .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (right & ADDRESS_MASK) + offset, ORDER))
                     .lanewise(VectorOperators.BIT_COUNT)
@@ -98,6 +102,8 @@ public final class Bitsets {
         }
         return (int) counts.reduceLanes(VectorOperators.ADD);
     }
+
+    // Single bits are accessed in 32-bit words: sorted values then depend on each other half as often as with 64.
 
     /** Returns 1 if the bit of {@code value} is set, otherwise 0. */
     public static int getBit(long bitset, int value) {
@@ -134,10 +140,5 @@ public final class Bitsets {
                 values[position++] = (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word));
             }
         }
-    }
-
-    /** Single bits are accessed in 32-bit words: sorted values then depend on each other half as often as with 64. */
-    static long locateInt(long bitset, int value) {
-        return bitset + ((long) (value >>> 5) << 2);
     }
 }

@@ -11,16 +11,13 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
 /**
- * Computes an intersection of clauses, each a possibly negated union of bitsets, in registers and in one pass.
- *
- * <p>One core reads memory about twice as fast from several streams at once as from one (journal/evaluator.md), so the
- * pass takes a few cache lines from every operand in turn. Each operand has a mask of removed bits, which lets a mapped
- * bitset with pending updates be read in place. For one thread.
+ * Computes an intersection of clauses, each a possibly negated union of bitsets, in registers and in one pass. For one
+ * thread. Operands from files should have gone through a {@link BitsetLoader}.
  */
 public final class FusedPass {
     private static final int STEP_BYTES = 4 * VECTOR_BYTES;
 
-    // An operand is three longs: its address, the address of its mask, and one of these codes.
+    // An operand is two longs: its address and one of these codes.
     private static final int OPERAND_LONGS = 2;
     private static final long CLAUSE_CONTINUES = 1;
     private static final long CLAUSE_ENDS = 0;
@@ -28,10 +25,6 @@ public final class FusedPass {
 
     private long[] operands = new long[32 * OPERAND_LONGS];
     private int length;
-
-    public int getOperandCount() {
-        return length / OPERAND_LONGS;
-    }
 
     /** Adds {@code bitset} to the current clause. */
     public void addOperand(long bitset) {

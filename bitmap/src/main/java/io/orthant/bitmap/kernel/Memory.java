@@ -61,10 +61,6 @@ public final class Memory {
         ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Integer.BYTES, value);
     }
 
-    public static void putInt(long address, int value) {
-        ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, address & ADDRESS_MASK, value);
-    }
-
     public static void putLong(long address, long value) {
         ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, address & ADDRESS_MASK, value);
     }

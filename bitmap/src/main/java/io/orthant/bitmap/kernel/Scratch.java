@@ -8,7 +8,7 @@ import java.util.List;
 
 /** A stack of 8 KiB blocks of native memory, for one thread. It keeps the memory alive while it is reachable. */
 public final class Scratch {
-    /** The extra cache lines keep equal offsets of different blocks out of the same L1 set. */
+    /** The extra cache lines take the overrun of {@link ValueLists#copy}, and spread blocks over the L1 sets. */
     private static final int BLOCK_STRIDE = Bitsets.BYTES + 5 * Bitsets.ALIGNMENT;
 
     /** Enough for a typical query in one allocation. */
@@ -18,7 +18,7 @@ public final class Scratch {
     private long[] addresses = new long[0];
     private int depth;
 
-    /** Returns a block with the content that its last user left, which is zero for a new one. */
+    /** Returns a block with undefined content. */
     public long push() {
         if (depth == addresses.length) {
             allocateBlocks();

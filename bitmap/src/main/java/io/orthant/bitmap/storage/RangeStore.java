@@ -121,11 +121,6 @@ public final class RangeStore {
         return (long) byteCount;
     }
 
-    /** Returns the chunk bound with about {@code fraction} of the known users below it and some on each side, or -1. */
-    public long findSplitId(double fraction) {
-        return new UserDistribution(version).findQuantile(fraction);
-    }
-
     /** Returns whether the files hold deleted users, dropped tags or the other half of a split, or a large delta. */
     public boolean needsCompaction() {
         return version.hasTombstones()
@@ -201,10 +196,19 @@ public final class RangeStore {
                 && (double) byteCount > ratio * (double) files.getFirst().getByteCount();
     }
 
+    /** The known users stand in for the distribution of a file's bytes over its IDs. */
     private static double computeSharedFileShare(IdInterval interval, List<SegmentFile> files) {
         return files.stream().anyMatch(file -> file.exceeds(interval))
-                ? new UserDistribution(createVersion(IdInterval.ALL, files, List.of())).getShare(interval)
+                ? (double) countKnownUsers(interval, files)
+                        / (double) Math.max(1, countKnownUsers(IdInterval.ALL, files))
                 : 1;
+    }
+
+    private static long countKnownUsers(IdInterval interval, List<SegmentFile> files) {
+        long[] everyValue = new long[Bitsets.WORDS];
+        Arrays.fill(everyValue, -1L);
+        return createVersion(interval, files, List.of())
+                .sumChunks(TagKey.KNOWN_USERS, cursor -> cursor.countMembersIn(everyValue));
     }
 
     private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {

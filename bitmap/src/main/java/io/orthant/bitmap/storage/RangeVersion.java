@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,16 +109,20 @@ public final class RangeVersion {
 
     /** Returns the bytes of the containers and edits that reading {@code tag} involves. */
     public long computeTagBytes(String tag) {
+        return sumChunks(TagKey.of(tag), TagCursor::getByteCount);
+    }
+
+    long sumChunks(TagKey key, ToLongFunction<TagCursor> measure) {
         TagCursor cursor = new TagCursor(new Scratch());
-        cursor.open(this, TagKey.of(tag));
-        long byteCount = 0;
+        cursor.open(this, key);
+        long sum = 0;
         for (long chunk = cursor.loadNextChunk(0);
                 chunk != TagCursor.NO_CHUNK;
                 chunk = cursor.loadNextChunk(chunk + 1)) {
-            byteCount += cursor.getByteCount();
+            sum += measure.applyAsLong(cursor);
         }
         Reference.reachabilityFence(cursor);
-        return byteCount;
+        return sum;
     }
 
     boolean hasTombstones() {

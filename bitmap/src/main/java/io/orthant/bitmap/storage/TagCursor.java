@@ -1,7 +1,6 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.kernel.BitsetCopier;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
@@ -157,9 +156,20 @@ public final class TagCursor {
         return encoding == Containers.FULL && (removeCount | maskingLayers) == 0;
     }
 
-    /** Returns whether the chunk is a bitset with or without edits, to which {@link #beginCopy} applies. */
+    /** Returns whether the chunk is a bitset with or without edits, to which {@link #copyTo} applies. */
     public boolean isBitset() {
         return maskingLayers == 0 && (encoding == Containers.BITSET || encoding == Containers.FULL);
+    }
+
+    /** Returns the address of the chunk's bitset without its edits, or 0 if it has none outside the heap. */
+    public long getMappedBitset() {
+        return isBitset() && (encoding == Containers.FULL || cursors[containerLayer] instanceof FileCursor)
+                ? locatePayload(0)
+                : 0;
+    }
+
+    public boolean hasEdits() {
+        return editLayers != 0;
     }
 
     /** Returns whether the chunk is a concatenation of lists, to which {@link #appendLists} applies. */
@@ -167,15 +177,12 @@ public final class TagCursor {
         return (removeCount | maskingLayers) == 0 && maxCardinality < Bitsets.BITS;
     }
 
-    /** Starts writing the chunk to the block {@code target}. Flush {@code copier} and then call {@link #finishCopy}. */
-    public void beginCopy(long target, BitsetCopier copier) {
+    /** Overwrites the block {@code target} with the chunk. */
+    public void copyTo(long target) {
         long source = locatePayload(target);
         if (source != target) {
-            copier.add(source, target);
+            Bitsets.copy(target, source);
         }
-    }
-
-    public void finishCopy(long target) {
         for (int layers = editLayers; layers != 0; layers &= layers - 1) {
             cursors[getLowest(layers)].applyEdits(target);
         }
@@ -185,6 +192,14 @@ public final class TagCursor {
     public void addTo(long bitset) {
         if (maskingLayers != 0) {
             addMaskedTo(bitset);
+            return;
+        }
+        if (removeCount > 0 && isBitset()) {
+            // Two more passes over the L1 cache cost less than saving a bit per remove.
+            long members = scratch.push();
+            copyTo(members);
+            Bitsets.addAll(bitset, members);
+            scratch.pop();
             return;
         }
         saveBits(bitset);
