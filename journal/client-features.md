@@ -37,3 +37,7 @@ figures predate the exit fix in [command-start-up.md](command-start-up.md), whic
 - A parallel export fetches bitmaps and formats the text in the client. It moves about 2 MB instead of 70 MB here, and
   was faster than streaming text through a node even on loopback.
 - The producer reached 2.3 million pairs/s here, and 5.2 million against a stub, so this cluster was the limit.
+- A review found two ways in which the first `orthant import` gave wrong data with exit status 0. Files loaded in
+  parallel, so a later file's `remove` could overtake an earlier file's `add`; a note in the manual was no fix, and files
+  now load in order if any has an `op` column. And the JDK's gzip reader ends silently at a damaged header of a later
+  member; the command now uses the server's stricter reader.

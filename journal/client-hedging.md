@@ -17,8 +17,10 @@ These options were compared by reasoning, not built.
 | Clear the suspicion on any response | A node behind a slow network answers late, and would be used again at once. A probe must answer in time instead |
 | Cancel the losing attempt | HTTP/1.1 can cancel only by closing the connection, so the next request would pay for a handshake |
 
-Save, drop, delete and import carry no producer ID. If a paused node held one and a retry succeeded elsewhere, the first
-copy could apply after later writes and undo them. The client therefore repeats them only when nothing was applied.
+An import carries no producer ID. If a paused node held one and a retry succeeded elsewhere, the first copy could apply
+after later writes and undo them. The client library therefore repeats it only when nothing was applied. At first I
+treated save, drop and delete the same way, assuming that only updates take a producer ID. A review showed that the server
+accepts one for them too, so they now fail over like updates.
 
 Two details came from reading the error contract. `rejected` describes one attempt, so after an earlier attempt with an
 unknown outcome the client reports `unknown`. And a final 429, which says that nothing was applied, must not hide an

@@ -180,5 +180,6 @@ def test_continues_while_its_own_node_is_paused(cluster: Cluster) -> None:
             assert client.count(b) == len(B)
             assert client.add_users("during pause", [1, ID_LIMIT - 1]) == 2
             assert list(client.iterate_users(tag("during pause"))) == [1, ID_LIMIT - 1]
+            assert client.save_tag("during pause", tag("during pause") ^ b) == len(B ^ {1, ID_LIMIT - 1})
         finally:
             os.kill(cluster.process_ids[0], signal.SIGCONT)

@@ -27,7 +27,7 @@ _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 30.0
 # 50 ms leaves a hedged count time to answer within 100 ms. The other kinds vary more, and cost more to repeat.
-_MIN_HEDGE_SECONDS = {Kind.COUNT: 0.05, Kind.SCAN: 1.0, Kind.UPDATE: 0.5}
+_MIN_HEDGE_SECONDS = {Kind.COUNT: 0.05, Kind.SCAN: 1.0, Kind.UPDATE: 0.5, Kind.BULK_WRITE: 2.0}
 # Hedges add at most 10% to the load, so they cannot feed an overload.
 _TOKENS_PER_SUCCESS = 0.1
 _MAX_TOKENS = 10.0
@@ -113,7 +113,7 @@ class _Call:
         self._dispatcher = dispatcher
         self._request = request
         self._preferred_urls = preferred_urls
-        self._is_write = request.kind in (Kind.UPDATE, Kind.COMMAND)
+        self._is_deduplicated = request.kind in (Kind.UPDATE, Kind.BULK_WRITE)
         self._deadline = time.monotonic() + request.timeout
         self._outcomes: queue.SimpleQueue[tuple[Endpoint, IO[bytes] | Exception]] = queue.SimpleQueue()
         self._sent_times: dict[Endpoint, float] = {}
@@ -191,7 +191,7 @@ class _Call:
         is_overloaded = isinstance(error, OverloadedError)
         limit = _MIN_BACKOFF_SECONDS * 2 ** min(self._backoff_count, 8)
         seconds = random.uniform(0.5, 1) * (_MAX_BACKOFF_SECONDS if is_overloaded else min(_MAX_BACKOFF_SECONDS, limit))
-        is_limited = self._request.kind is not Kind.UPDATE and not is_overloaded
+        is_limited = not self._is_deduplicated and not is_overloaded
         if time.monotonic() + seconds >= self._deadline or (is_limited and self._backoff_count >= _MAX_REFUSALS):
             raise self._create_final_error()
         time.sleep(seconds)
@@ -200,7 +200,7 @@ class _Call:
         if self._failure is None or (self._sent_times and self._possibly_applied_count == 0):
             urls = ", ".join(endpoint.url for endpoint in self._sent_times)
             return RequestTimeoutError(f"no response from {urls} within {self._request.timeout} s")
-        if self._is_write and self._possibly_applied_count + len(self._sent_times) > 1:
+        if self._is_deduplicated and self._possibly_applied_count + len(self._sent_times) > 1:
             # "Rejected" describes one attempt, and another may have applied.
             self._failure.failed_ranges = [replace(item, outcome="unknown") for item in self._failure.failed_ranges]
         return self._failure

@@ -36,7 +36,9 @@ class Kind(Enum):
     SCAN = auto()
     # Carries a producer ID and a sequence, so the ranges discard duplicates.
     UPDATE = auto()
-    # A write without deduplication. A delayed duplicate could undo a later write.
+    # A save, drop or delete. It is deduplicated like an update, but can take seconds.
+    BULK_WRITE = auto()
+    # An import, which has no deduplication. A delayed duplicate could undo a later write.
     COMMAND = auto()
 
 

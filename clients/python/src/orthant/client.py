@@ -27,8 +27,8 @@ from .results import Breakdown, Overlap, Update, UserPage
 # A tenth of the limit of one request.
 _IDS_PER_REQUEST = 100_000
 _TAGS_PER_PAGE = 10_000
-# An update attempt ends after this time, and the next one goes through another node.
-_UPDATE_ATTEMPT_SECONDS = 5.0
+# A write attempt ends after this time, and the next one goes through another node.
+_WRITE_ATTEMPT_SECONDS = 5.0
 # Parsing is the bottleneck, so a few ranges in flight suffice.
 _EXPORT_WINDOW_PARTS = 4
 # The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
@@ -217,13 +217,7 @@ class Client:
     def apply_updates(self, updates: Iterable[Update]) -> int:
         """Apply up to 1,000,000 pairs in order, in one request. Retries take effect at most once."""
         items = [{"op": item.op, "tag": item.tag, "user_ids": _list_ids(item.user_ids)} for item in updates]
-        producer_id, sequence = _acquire_producer()
-        try:
-            attempt_timeout = min(self._write_timeout, _UPDATE_ATTEMPT_SECONDS)
-            body = _encode_body(attempt_timeout, updates=items, producer_id=producer_id, sequence=sequence)
-            return int(self._send(Request(Kind.UPDATE, "/v1/updates", body, self._write_timeout))["update_count"])
-        finally:
-            _idle_producers.append((os.getpid(), producer_id, sequence + 1))
+        return int(self._write("/v1/updates", Kind.UPDATE, updates=items)["update_count"])
 
     def import_file(
         self,
@@ -258,19 +252,23 @@ class Client:
     def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""
         return int(
-            self._run_command(
-                "/v1/tags/save", tag=tag, expression=str(expression), allow_unknown_tags=allow_unknown_tags
+            self._write(
+                "/v1/tags/save",
+                Kind.BULK_WRITE,
+                tag=tag,
+                expression=str(expression),
+                allow_unknown_tags=allow_unknown_tags,
             )["count"]
         )
 
     def drop_tag(self, tag: str) -> None:
         """Delete a tag. Its users stay known."""
-        self._run_command("/v1/tags/drop", tag=tag)
+        self._write("/v1/tags/drop", Kind.BULK_WRITE, tag=tag)
 
     def delete_users(self, user_ids: Iterable[SupportsIndex]) -> None:
         """Remove users from every tag and from ``ALL``."""
         for batch in _split_ids(user_ids):
-            self._run_command("/v1/users/delete", user_ids=batch)
+            self._write("/v1/users/delete", Kind.BULK_WRITE, user_ids=batch)
 
     def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
@@ -298,8 +296,14 @@ class Client:
             warnings.warn(message, UnverifiedTagsWarning, stacklevel=3)
         return response
 
-    def _run_command(self, path: str, **fields: Any) -> Any:
-        return self._send(Request(Kind.COMMAND, path, _encode_body(self._write_timeout, **fields), self._write_timeout))
+    def _write(self, path: str, kind: Kind, **fields: Any) -> Any:
+        producer_id, sequence = _acquire_producer()
+        try:
+            attempt_timeout = min(self._write_timeout, _WRITE_ATTEMPT_SECONDS)
+            body = _encode_body(attempt_timeout, producer_id=producer_id, sequence=sequence, **fields)
+            return self._send(Request(kind, path, body, self._write_timeout))
+        finally:
+            _idle_producers.append((os.getpid(), producer_id, sequence + 1))
 
     def _send(self, request: Request) -> Any:
         with self._dispatcher.send(request) as body:

@@ -66,20 +66,16 @@ final class Bodies {
         });
     }
 
-    static byte[] encodeUpdates(List<Update> updates, String producerId, long sequence, Duration timeout) {
-        return encodeObject(timeout, json -> {
-            json.writeStringField("producer_id", producerId);
-            json.writeNumberField("sequence", sequence);
-            json.writeArrayFieldStart("updates");
-            for (Update update : updates) {
-                json.writeStartObject();
-                json.writeStringField("op", update.op() == Update.Op.ADD ? "add" : "remove");
-                json.writeStringField("tag", update.tag());
-                writeUserIds(json, update.userIds());
-                json.writeEndObject();
-            }
-            json.writeEndArray();
-        });
+    static void writeUpdates(JsonGenerator json, List<Update> updates) throws IOException {
+        json.writeArrayFieldStart("updates");
+        for (Update update : updates) {
+            json.writeStartObject();
+            json.writeStringField("op", update.op() == Update.Op.ADD ? "add" : "remove");
+            json.writeStringField("tag", update.tag());
+            writeUserIds(json, update.userIds());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
     }
 
     static void writeUserIds(JsonGenerator json, long[] userIds) throws IOException {

@@ -203,7 +203,7 @@ final class Call {
     }
 
     private boolean canRetry(ErrorCode code, long backoffNanos) {
-        boolean isLimited = request.kind() != RequestKind.UPDATE && code != ErrorCode.OVERLOADED;
+        boolean isLimited = !request.kind().isDeduplicated() && code != ErrorCode.OVERLOADED;
         return System.nanoTime() + backoffNanos - deadlineNanos < 0 && !(isLimited && ++refusalCount >= MAX_REFUSALS);
     }
 

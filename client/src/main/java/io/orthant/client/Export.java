@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.roaringbitmap.longlong.LongIterator;
@@ -44,6 +46,11 @@ public final class Export {
     /** Returns the size of the audience when the export was planned. Later updates can change the exported number. */
     public long getPlannedCount() {
         return plan.count();
+    }
+
+    /** Returns the tags that were read as empty because only unreachable ranges might know them. */
+    public List<String> getUnverifiedTags() {
+        return Objects.requireNonNullElse(plan.unverifiedTags(), List.of());
     }
 
     /** Passes the IDs to {@code action} in ascending order, in bounded memory. */

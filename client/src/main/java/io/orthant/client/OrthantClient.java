@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * threads, so their callbacks must not block.
  */
 public final class OrthantClient implements AutoCloseable {
-    /** An update attempt ends after this time, and the next one goes through another node. */
-    private static final Duration MAX_UPDATE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+    /** A write attempt ends after this time, and the next one goes through another node. */
+    private static final Duration MAX_WRITE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
     /** Shared, because a range remembers a limited number of producers and a process may create many clients. */
     private static final ProducerIdPool PRODUCER_IDS = new ProducerIdPool();
@@ -200,18 +200,18 @@ public final class OrthantClient implements AutoCloseable {
 
     /** As {@link #update}. Concurrent calls have no defined order. */
     public CompletableFuture<Long> updateAsync(List<Update> updates) {
-        ProducerIdPool.Lease lease = PRODUCER_IDS.acquire();
-        return updateAsync(updates, lease.producerId(), lease.sequence())
-                .whenComplete((count, failure) -> PRODUCER_IDS.release(lease))
-                .copy(); // Cancelling the copy does not skip the release.
+        return sendWrite("/v1/updates", RequestKind.UPDATE, json -> Bodies.writeUpdates(json, updates))
+                .thenApply(Bodies::parseUpdateCount);
     }
 
     /** As {@link #update}, for a caller that keeps its own producer ID and sequence, for example across restarts. */
     public CompletableFuture<Long> updateAsync(List<Update> updates, String producerId, long sequence) {
-        Duration attemptTimeout = Collections.min(List.of(options.writeTimeout, MAX_UPDATE_ATTEMPT_TIMEOUT));
-        byte[] body = Bodies.encodeUpdates(updates, producerId, sequence, attemptTimeout);
-        return dispatcher
-                .send(new Request("/v1/updates", Request.JSON, body, options.writeTimeout, RequestKind.UPDATE))
+        return sendWrite(
+                        "/v1/updates",
+                        RequestKind.UPDATE,
+                        producerId,
+                        sequence,
+                        json -> Bodies.writeUpdates(json, updates))
                 .thenApply(Bodies::parseUpdateCount);
     }
 
@@ -256,7 +256,7 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Long> saveTagAsync(String tag, String expression, boolean allowUnknownTags) {
-        return sendWrite("/v1/tags/save", json -> {
+        return sendWrite("/v1/tags/save", RequestKind.BULK_WRITE, json -> {
                     json.writeStringField("tag", tag);
                     json.writeStringField("expression", expression);
                     json.writeBooleanField("allow_unknown_tags", allowUnknownTags);
@@ -269,7 +269,7 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Void> dropTagAsync(String tag) {
-        return sendWrite("/v1/tags/drop", json -> json.writeStringField("tag", tag))
+        return sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, json -> json.writeStringField("tag", tag))
                 .thenAccept(body -> {});
     }
 
@@ -279,7 +279,7 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Void> deleteUsersAsync(long... userIds) {
-        return sendWrite("/v1/users/delete", json -> Bodies.writeUserIds(json, userIds))
+        return sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds))
                 .thenAccept(body -> {});
     }
 
@@ -344,8 +344,21 @@ public final class OrthantClient implements AutoCloseable {
         return Objects.requireNonNullElse(query.timeout(), options.queryTimeout);
     }
 
-    private CompletableFuture<byte[]> sendWrite(String path, Bodies.FieldWriter fields) {
-        return sendCommand(path, Bodies.encodeObject(options.writeTimeout, fields), options.writeTimeout);
+    private CompletableFuture<byte[]> sendWrite(String path, RequestKind kind, Bodies.FieldWriter fields) {
+        ProducerIdPool.Lease lease = PRODUCER_IDS.acquire();
+        return sendWrite(path, kind, lease.producerId(), lease.sequence(), fields)
+                .whenComplete((body, failure) -> PRODUCER_IDS.release(lease));
+    }
+
+    private CompletableFuture<byte[]> sendWrite(
+            String path, RequestKind kind, String producerId, long sequence, Bodies.FieldWriter fields) {
+        Duration attemptTimeout = Collections.min(List.of(options.writeTimeout, MAX_WRITE_ATTEMPT_TIMEOUT));
+        byte[] body = Bodies.encodeObject(attemptTimeout, json -> {
+            json.writeStringField("producer_id", producerId);
+            json.writeNumberField("sequence", sequence);
+            fields.writeFields(json);
+        });
+        return dispatcher.send(new Request(path, Request.JSON, body, options.writeTimeout, kind));
     }
 
     private <T> CompletableFuture<T> scan(

@@ -10,7 +10,9 @@ enum RequestKind {
     SCAN(1_000, 250),
     /** A write with a producer ID and a sequence, whose duplicates the ranges discard. A hedge costs log space. */
     UPDATE(500, 200),
-    /** A write without deduplication. A delayed duplicate could undo a later write, so it is never hedged. */
+    /** A save, drop or delete. It is deduplicated like an update, but can take seconds. */
+    BULK_WRITE(2_000, 2_000),
+    /** An import or an admin operation, which has no deduplication. A delayed duplicate could undo a later write, so it is never hedged. */
     COMMAND(0, 0);
 
     final long initialHedgeDelayNanos;
@@ -19,6 +21,10 @@ enum RequestKind {
     RequestKind(long initialHedgeDelayMillis, long minHedgeDelayMillis) {
         initialHedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(initialHedgeDelayMillis);
         minHedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(minHedgeDelayMillis);
+    }
+
+    boolean isDeduplicated() {
+        return this == UPDATE || this == BULK_WRITE;
     }
 
     boolean isQuery() {

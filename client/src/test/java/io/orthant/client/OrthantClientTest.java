@@ -176,14 +176,26 @@ class OrthantClientTest {
     }
 
     @Test
-    void repeatsASaveOnlyIfNothingWasApplied() throws IOException {
+    void repeatsAnImportOnlyIfNothingWasApplied() throws IOException {
         StubNode node = startNode(null);
         node.handler = (exchange, body) -> (node.bodies.size() == 1 ? OVERLOADED : DISCONNECT).handle(exchange, body);
 
-        OrthantException failure = catchFailure(() -> connect(node).saveTag("a", "a XOR b"));
+        OrthantException failure =
+                catchFailure(() -> connect(node).importData(ImportFormat.IDS, "a", false, new byte[] {'7'}));
 
         assertThat(failure.getCode()).isEqualTo(ErrorCode.TRANSPORT);
         assertThat(node.bodies).hasSize(2);
+    }
+
+    @Test
+    void repeatsASaveWithTheSameSequence() throws IOException {
+        StubNode node = startNode(null);
+        node.handler = (exchange, body) -> (node.bodies.size() == 1 ? DISCONNECT : COUNT).handle(exchange, body);
+
+        assertThat(connect(node).saveTag("a", "a XOR b")).isEqualTo(7);
+
+        assertThat(node.bodies).hasSize(2).containsOnly(node.bodies.get(0));
+        assertThat(node.bodies.get(0)).contains("producer_id", "sequence");
     }
 
     @Test
@@ -195,7 +207,8 @@ class OrthantClientTest {
         List<String> urls = List.of(broken.getUrl(), node.getUrl());
         ExportPlan plan = new ExportPlan(
                 userIds.length,
-                List.of(new ExportPlan.Part(0, 65_536L, urls), new ExportPlan.Part(65_536, null, urls)));
+                List.of(new ExportPlan.Part(0, 65_536L, urls), new ExportPlan.Part(65_536, null, urls)),
+                List.of("b"));
         node.handler = (exchange, body) -> {
             if (exchange.getRequestURI().getPath().endsWith("plan")) {
                 StubNode.send(exchange, 200, Json.MAPPER.writeValueAsBytes(plan));
@@ -221,6 +234,7 @@ class OrthantClientTest {
                 .isEqualTo(userIds);
         assertThat(export.toBitmap().toArray()).isEqualTo(userIds);
         assertThat(broken.bodies).isNotEmpty();
+        assertThat(export.getUnverifiedTags()).containsExactly("b");
     }
 
     @Test

@@ -53,7 +53,8 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--parallelism",
             paramLabel = "N",
-            description = "Requests in flight; 1 applies files in order. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Requests in flight. Files with an op column always load in order. Default: ${DEFAULT-VALUE}.")
     private int parallelism = 8;
 
     @Mixin

@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Uploads many sources in parallel. Small bitmaps share a request. The first failure ends the import. */
+/** Uploads many sources in parallel, or in order if one may remove users. Small bitmaps share a request. The first failure ends the import. */
 public final class BulkImport {
     /** Large enough that the cost per request vanishes, and small enough that parallel requests fit a node's heap. */
     private static final int BUNDLE_BYTES = 8 << 20;
@@ -55,6 +55,9 @@ public final class BulkImport {
     private volatile List<Source> sources = List.of();
     private volatile long totalBytes;
 
+    /** Whether each source is durable before the next one starts. */
+    private volatile boolean isOrdered;
+
     public BulkImport(OrthantClient client, ImportSettings settings, Consumer<String> warnings) {
         this.client = client;
         this.settings = settings;
@@ -71,9 +74,10 @@ public final class BulkImport {
             validate(list.getSources());
             totalBytes = list.getSources().stream().mapToLong(Source::byteCount).sum();
             sources = list.getSources();
+            isOrdered = sources.size() == 1 || !sources.parallelStream().allMatch(settings::isAddOnly);
+            int workerCount = isOrdered ? 1 : Math.min(settings.parallelism(), sources.size());
             Callable<Boolean> worker = this::uploadSources;
-            for (Future<Boolean> result :
-                    threads.invokeAll(Collections.nCopies(Math.min(settings.parallelism(), sources.size()), worker))) {
+            for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(workerCount, worker))) {
                 result.get();
             }
         } catch (ExecutionException e) {
@@ -135,7 +139,11 @@ public final class BulkImport {
             ImportFormat format = settings.detectFormat(source, content);
             String tag = settings.getTag(source, format);
             boolean isBitmap = format == ImportFormat.ROARING32 || format == ImportFormat.ROARING64;
-            if (isBitmap && tag != null && !settings.replaces() && sources.size() > settings.parallelism()) {
+            if (isBitmap
+                    && tag != null
+                    && !isOrdered
+                    && !settings.replaces()
+                    && sources.size() > settings.parallelism()) {
                 content.mark(BUNDLE_BYTES);
                 byte[] bitmap = content.readNBytes(BUNDLE_BYTES);
                 if (bitmap.length < BUNDLE_BYTES) {

@@ -1,6 +1,7 @@
 package io.orthant.cli.importing;
 
 import io.orthant.client.api.ImportFormat;
+import io.orthant.server.ingest.TableImportReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,6 +54,20 @@ public record ImportSettings(
         }
         boolean isIdList = tag != null || !tagPrefix.isEmpty() || (source.isZipEntry() && !source.hasTableExtension());
         return isIdList ? ImportFormat.IDS : ImportFormat.CSV;
+    }
+
+    /** Returns whether a source certainly has no removals. Adds commute, so such sources can load in any order. */
+    boolean isAddOnly(Source source) {
+        if (!source.isRepeatable()) {
+            return false;
+        }
+        try (BufferedInputStream content = source.openContent(byteCount -> {})) {
+            ImportFormat sourceFormat = detectFormat(source, content);
+            boolean isTable = sourceFormat == ImportFormat.CSV || sourceFormat == ImportFormat.IDS;
+            return !isTable || TableImportReader.isAddOnly(content, getTag(source, sourceFormat) != null);
+        } catch (IOException e) {
+            return false; // The upload reports the error.
+        }
     }
 
     @Nullable

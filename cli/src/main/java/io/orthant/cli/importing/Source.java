@@ -1,11 +1,11 @@
 package io.orthant.cli.importing;
 
+import io.orthant.server.ingest.ImportBody;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
 
 /**
  * One input: a file, a zip entry or a pipe.
@@ -16,7 +16,6 @@ import java.util.zip.GZIPInputStream;
  */
 record Source(
         String location, String fileName, long byteCount, boolean isZipEntry, boolean isRepeatable, Opener opener) {
-    private static final int BUFFER_BYTES = 1 << 16;
 
     /** Opens the stored bytes. */
     interface Opener {
@@ -25,7 +24,7 @@ record Source(
 
     /** Opens the content, decompressed if it is gzipped, and reports the stored bytes as they are read. */
     BufferedInputStream openContent(LongConsumer progress) throws IOException {
-        BufferedInputStream stored = new BufferedInputStream(new FilterInputStream(opener.open()) {
+        InputStream stored = new FilterInputStream(opener.open()) {
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
                 int readCount = in.read(buffer, offset, length);
@@ -35,14 +34,22 @@ record Source(
 
             @Override
             public int available() {
-                // A channel's stream throws here for a pipe. GZIPInputStream needs a positive value to read on.
-                return 1;
+                // A channel's stream throws here for a pipe.
+                return 0;
             }
-        });
-        stored.mark(2);
-        boolean isGzip = (stored.read() | stored.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
-        stored.reset();
-        return isGzip ? new BufferedInputStream(new GZIPInputStream(stored, BUFFER_BYTES)) : stored;
+        };
+        try {
+            return new BufferedInputStream(new ImportBody(stored).openContent()) {
+                @Override
+                public void close() throws IOException {
+                    super.close();
+                    stored.close();
+                }
+            };
+        } catch (IOException e) {
+            stored.close();
+            throw e;
+        }
     }
 
     /** Returns the file name without {@code .gz} and a known extension. Other dots belong to the tag. */

@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The size of an audience, and ascending ID intervals with the nodes that store each. */
-public record ExportPlan(long count, List<Part> parts) {
+public record ExportPlan(
+        long count, List<Part> parts, @Nullable List<String> unverifiedTags) {
     /** A half-open interval and the HTTP URLs of its replicas, the leader first. */
     public record Part(long fromId, @Nullable Long toId, List<String> urls) {}
 }

@@ -9,7 +9,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** Counts the bytes of a request body, and decompresses it if it is gzip. */
-final class ImportBody extends FilterInputStream {
+public final class ImportBody extends FilterInputStream {
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** The gzip magic and the deflate method. As a 64-bit Roaring header they would announce over 550,000 buckets. */
@@ -17,10 +17,10 @@ final class ImportBody extends FilterInputStream {
 
     private long byteCount;
 
-    /** The last four bytes that were read, little-endian. */
-    private int lastBytes;
+    /** The last eight bytes that were read, little-endian. */
+    private long lastBytes;
 
-    ImportBody(InputStream body) {
+    public ImportBody(InputStream body) {
         super(body);
     }
 
@@ -29,7 +29,7 @@ final class ImportBody extends FilterInputStream {
     }
 
     /** Returns the buffered, uncompressed content. */
-    InputStream openContent() throws IOException {
+    public InputStream openContent() throws IOException {
         InputStream buffered = new BufferedInputStream(this, BUFFER_BYTES);
         buffered.mark(GZIP_PREFIX.length);
         boolean isGzip = Arrays.equals(buffered.readNBytes(GZIP_PREFIX.length), GZIP_PREFIX);
@@ -47,8 +47,8 @@ final class ImportBody extends FilterInputStream {
     public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = in.read(buffer, offset, length);
         byteCount += Math.max(count, 0);
-        for (int index = Math.max(0, count - Integer.BYTES); index < count; index++) {
-            lastBytes = lastBytes >>> Byte.SIZE | buffer[offset + index] << (Integer.SIZE - Byte.SIZE);
+        for (int index = Math.max(0, count - Long.BYTES); index < count; index++) {
+            lastBytes = lastBytes >>> Byte.SIZE | (long) buffer[offset + index] << (Long.SIZE - Byte.SIZE);
         }
         return count;
     }
@@ -59,9 +59,12 @@ final class ImportBody extends FilterInputStream {
 
     /**
      * The JDK's reader ends silently at a damaged header of a later gzip member, which would skip the rest of the input. A
-     * complete input ends with the size of the member that was read last.
+     * complete input ends with the checksum and size of the member that was read last.
      */
     private final class CompleteGzipStream extends GZIPInputStream {
+        /** A copy, because the attempt to read another header resets {@code crc}. */
+        private long memberChecksum;
+
         CompleteGzipStream(InputStream compressed) throws IOException {
             super(compressed, BUFFER_BYTES);
         }
@@ -69,10 +72,16 @@ final class ImportBody extends FilterInputStream {
         @Override
         public int read(byte[] buffer, int offset, int length) throws IOException {
             int count = super.read(buffer, offset, length);
-            if (count < 0 && (in.read() >= 0 || lastBytes != (int) inf.getBytesWritten())) {
+            if (count > 0) {
+                memberChecksum = crc.getValue();
+            } else if (count < 0 && (in.read() >= 0 || lastBytes != computeTrailer())) {
                 throw new ZipException("other data follows the last complete member");
             }
             return count;
+        }
+
+        private long computeTrailer() {
+            return inf.getBytesWritten() == 0 ? 0 : inf.getBytesWritten() << Integer.SIZE | memberChecksum;
         }
     }
 }

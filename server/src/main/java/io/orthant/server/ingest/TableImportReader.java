@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV rows or a plain ID list, in UTF-8, into batches. Only blank rows and titles above the header are skipped. */
-final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
+public final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** Enough for titles, the header and many rows. */
     private static final int SAMPLE_BYTES = 32 << 10;
 
@@ -68,8 +68,7 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** @param tag the tag of all rows, or null if a column names it */
     static void readTable(InputStream input, @Nullable String tag, ImportBatch.Sink sink) throws IOException {
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
-        TableLayout layout = TableLayout.findLayout(
-                new String(sample, UTF_8).replaceFirst("^" + BYTE_ORDER_MARK + "+", ""), tag != null);
+        TableLayout layout = findLayout(sample, tag != null);
         List<InputStream> pieces = List.of(
                 new ByteArrayInputStream(sample), input, new ByteArrayInputStream(("\n" + END_MARKER).getBytes(UTF_8)));
         BufferedReader reader = new BufferedReader(
@@ -265,5 +264,19 @@ final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
         return character == ' '
                 || character == '\t'
                 || (character > '~' && (Character.isSpaceChar(character) || character == BYTE_ORDER_MARK));
+    }
+
+    /** Reads the start of a table, and returns whether it is valid and has no op column, so that it only adds. */
+    public static boolean isAddOnly(InputStream input, boolean hasTagParameter) throws IOException {
+        try {
+            return findLayout(input.readNBytes(SAMPLE_BYTES), hasTagParameter).opColumn() == TableLayout.ABSENT;
+        } catch (InvalidImportException e) {
+            return false;
+        }
+    }
+
+    private static TableLayout findLayout(byte[] sample, boolean hasTagParameter) throws InvalidImportException {
+        return TableLayout.findLayout(
+                new String(sample, UTF_8).replaceFirst("^" + BYTE_ORDER_MARK + "+", ""), hasTagParameter);
     }
 }

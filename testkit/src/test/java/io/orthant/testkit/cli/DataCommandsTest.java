@@ -94,6 +94,18 @@ class DataCommandsTest {
     }
 
     @Test
+    void appliesFilesWithRemovalsInOrder() throws IOException {
+        String output = shell.runScript("""
+                seq 1000000 1500000 > day1.txt
+                printf 'user_id,op\\n1500000,remove\\n' > day2.csv
+                "$ORTHANT" import day1.txt day2.csv --tag ordered >&2
+                "$ORTHANT" count ordered
+                """);
+
+        assertThat(output).isEqualTo("500000\n");
+    }
+
+    @Test
     void importsADirectoryOfBitmapsTwice() throws IOException {
         Path bitmaps = Files.createDirectory(directory.resolve("bitmaps"));
         for (int index = 1; index <= 40; index++) {
@@ -120,13 +132,15 @@ class DataCommandsTest {
                 printf 'user_id,tag\\n1,bad\\n1.23457E+15,bad\\n' > rounded.csv
                 seq 1000000 | gzip > whole.gz
                 head -c 1000000 whole.gz > truncated.gz
+                (echo 1 | gzip; echo 2 | gzip | tail -c +2) > second-member.gz
                 """);
 
         Shell.Result rounded = shell.tryOrthant("import", "rounded.csv");
         Shell.Result truncated = shell.tryOrthant("import", "truncated.gz", "--tag", "bad");
+        Shell.Result damaged = shell.tryOrthant("import", "second-member.gz", "--tag", "bad");
         Shell.Result ambiguous = shell.tryOrthant("import", "whole.gz", "truncated.gz", "--tag", "bad", "--replace");
 
-        assertThat(List.of(rounded, truncated, ambiguous))
+        assertThat(List.of(rounded, truncated, damaged, ambiguous))
                 .extracting(Shell.Result::exitCode)
                 .containsOnly(2);
         assertThat(rounded.errors()).contains("rounded.csv", "line 3", "1.23457E+15");
