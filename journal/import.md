@@ -10,6 +10,10 @@ that the first 64 MiB are parsed and sent one after the other.
 The first version kept staging in steps of 32 MiB after that, so parsing and sending never overlapped. Now only data for
 intervals that placement has not heard of is held back.
 
+Writing the validated part on a second thread while parsing goes on was expected to save a quarter of the time for a
+120 MB CSV file. Alternating between two nodes of one cluster, 10 million rows took 2.49, 2.36, 1.98, 2.65, 1.83 and 2.05 s
+with it and 2.70, 2.07, 1.95, 2.29, 2.09 and 2.47 s without. It was removed; commit 9bcc7f2 has it.
+
 RoaringBitmap's reader needs the whole bitmap on the heap, so `RoaringReader` reads container by container. Array and bitset
 containers have the layout of `IdSet` blocks and are copied after validation.
 

@@ -30,9 +30,9 @@ final class BatchSpool implements Closeable {
     private @Nullable OutputFile file;
     private long byteCount;
 
-    BatchSpool(Disk disk, long spoolId) {
+    BatchSpool(Disk disk, long importId) {
         this.disk = disk;
-        this.fileName = FILE_PREFIX + spoolId;
+        this.fileName = FILE_PREFIX + importId;
     }
 
     long getByteCount() {
@@ -53,7 +53,7 @@ final class BatchSpool implements Closeable {
         entries.add(new Entry(batch.withUpdates(PLACEHOLDER), bytes.length));
     }
 
-    /** Passes all batches to {@code sink} in order, once. */
+    /** Passes all batches to {@code sink} in order, which leaves the spool empty. */
     void drainBatches(ImportBatch.Sink sink) throws IOException {
         MemorySegment content = file == null ? MemorySegment.NULL : disk.mapFile(fileName);
         close();
@@ -67,6 +67,7 @@ final class BatchSpool implements Closeable {
             }
             sink.acceptBatch(batch);
         }
+        byteCount = 0;
     }
 
     @Override

@@ -6,8 +6,6 @@ import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.runtime.Disk;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,22 +26,15 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     private static final long MIN_FREE_DISK_BYTES = 512 << 20;
 
     private final Disk disk;
-    private final LongSupplier spoolIds;
+    private final BatchSpool spool;
     private final DenseRegions regions = new DenseRegions();
     private final ClusterAdmin admin;
     private final LongSupplier bodyByteCount;
     private final ImportBatch.Sink sink;
 
-    private BatchSpool spool;
-
-    /** The release of the previous spool, on its own thread so that parsing goes on. Only it calls the sink. */
-    private CompletableFuture<Void> release = CompletableFuture.completedFuture(null);
-
-    ImportStage(
-            Disk disk, LongSupplier spoolIds, ClusterAdmin admin, LongSupplier bodyByteCount, ImportBatch.Sink sink) {
+    ImportStage(Disk disk, long importId, ClusterAdmin admin, LongSupplier bodyByteCount, ImportBatch.Sink sink) {
         this.disk = disk;
-        this.spoolIds = spoolIds;
-        this.spool = new BatchSpool(disk, spoolIds.getAsLong());
+        this.spool = new BatchSpool(disk, importId);
         this.admin = admin;
         this.bodyByteCount = bodyByteCount;
         this.sink = sink;
@@ -60,9 +51,9 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
             throw createDiskError(e);
         }
         regions.addBatch(batch.updates());
-        boolean isDue = spool.getByteCount() >= STEP_BYTES || (release.isDone() && !regions.hasUnannouncedData());
-        if (isDue && bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES) {
-            startRelease();
+        if (bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES
+                && (!regions.hasUnannouncedData() || spool.getByteCount() >= STEP_BYTES)) {
+            releaseBatches();
         } else if (spool.getByteCount() > MAX_STAGED_BYTES) {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -71,42 +62,18 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
         }
     }
 
-    /** Passes all remaining batches to the sink, once the input has ended and is valid. */
     void releaseBatches() {
-        awaitRelease();
         regions.announceRegions(admin);
-        drainSpool(spool);
+        try {
+            spool.drainBatches(sink);
+        } catch (IOException e) {
+            throw createDiskError(e);
+        }
     }
 
     @Override
     public void close() throws IOException {
-        // The caller is already reporting a failure if this release has not been awaited.
-        release.exceptionally(_ -> null).join();
         spool.close();
-    }
-
-    private void startRelease() {
-        awaitRelease();
-        regions.announceRegions(admin);
-        BatchSpool full = spool;
-        spool = new BatchSpool(disk, spoolIds.getAsLong());
-        release = CompletableFuture.runAsync(() -> drainSpool(full), Thread::startVirtualThread);
-    }
-
-    private void awaitRelease() {
-        try {
-            release.join();
-        } catch (CompletionException e) {
-            throw OrthantException.from(e);
-        }
-    }
-
-    private void drainSpool(BatchSpool full) {
-        try (full) {
-            full.drainBatches(sink);
-        } catch (IOException e) {
-            throw createDiskError(e);
-        }
     }
 
     private static OrthantException createDiskError(IOException cause) {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +38,14 @@ public final class Importer {
     private final ClusterAdmin admin;
     private final Semaphore permits;
     private final TagReplacer.Context replaceContext;
-    private final AtomicLong nextSpoolId = new AtomicLong();
+    private final AtomicLong nextImportId = new AtomicLong();
 
     /** Deletes the temporary files that a crash left behind. */
     public Importer(Environment environment, WriteCoordinator writes, ClusterAdmin admin) {
         this.environment = environment;
         this.writes = writes;
         this.admin = admin;
-        replaceContext = new TagReplacer.Context(writes, admin, new Semaphore(1), environment.heapBytes());
+        replaceContext = new TagReplacer.Context(writes, admin, new ReentrantLock(), environment.heapBytes());
         permits = new Semaphore(Math.clamp(environment.heapBytes() / HEAP_DIVISOR / BYTES_PER_IMPORT, 1, 32), true);
         try {
             for (String name : environment.disk().listFiles(BatchSpool.FILE_PREFIX)) {
@@ -99,7 +100,7 @@ public final class Importer {
             throws IOException {
         try (InputStream content = body.openContent();
                 ImportStage stage = new ImportStage(
-                        environment.disk(), nextSpoolId::getAndIncrement, admin, body::getByteCount, sink)) {
+                        environment.disk(), nextImportId.getAndIncrement(), admin, body::getByteCount, sink)) {
             switch (format) {
                 case CSV, IDS -> TableImportReader.readTable(content, tag, stage);
                 case ROARING32, ROARING64 ->

@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     private static final int UNLOCKED_WEIGHT = 2 * ImportBatch.TARGET_BYTES;
 
     /** The node's services and limits, which all replacements share. */
-    record Context(WriteCoordinator writes, ClusterAdmin admin, Semaphore largeGroupLock, long heapBytes) {}
+    record Context(WriteCoordinator writes, ClusterAdmin admin, Lock largeGroupLock, long heapBytes) {}
 
     private final Context context;
     private final String tag;
@@ -94,7 +94,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     public void close() {
         if (holdsLock) {
             holdsLock = false;
-            context.largeGroupLock().release();
+            context.largeGroupLock().unlock();
         }
     }
 
@@ -123,7 +123,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
             }
         }
         if (groupWeight > UNLOCKED_WEIGHT && !holdsLock) {
-            context.largeGroupLock().acquireUninterruptibly();
+            context.largeGroupLock().lock();
             holdsLock = true;
         }
         group.add(batch);
