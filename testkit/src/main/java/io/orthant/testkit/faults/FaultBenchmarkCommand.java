@@ -17,9 +17,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -56,6 +58,10 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
 
     @Option(names = "--profile", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     Profile profile = Profile.LOCAL;
+
+    @Option(names = "--counts-per-second", description = "Default: the profile's.")
+    @Nullable
+    Double countsPerSecond;
 
     @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
     int nodeCount = 9;
@@ -118,7 +124,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         Measurement measurement = run.measureLoad(new LoadSettings(
                 warmUp,
                 scenario.getDurationSeconds(),
-                profile.getCountsPerSecond(),
+                Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
                 LoadSettings.REFERENCE_UPDATES_PER_SECOND,
                 LoadSettings.REFERENCE_CONNECTION_COUNT,
                 0,
