@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.read.quorum;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.rpc.FailureDetector;
 import io.orthant.server.placement.Route;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;
@@ -47,11 +48,13 @@ final class EvaluatorBalancer {
     }
 
     private final EventLoop loop;
+    private final FailureDetector detector;
     private final RandomGenerator random;
     private final Map<String, NodeLoad> loadsByNodeId = new HashMap<>();
     private final Map<Long, Choice> choicesByRangeId = new HashMap<>();
 
-    EvaluatorBalancer(EventLoop loop, RandomGenerator random) {
+    EvaluatorBalancer(EventLoop loop, RandomGenerator random, FailureDetector detector) {
+        this.detector = detector;
         this.loop = loop;
         this.random = random;
     }
@@ -92,6 +95,10 @@ final class EvaluatorBalancer {
     }
 
     private String reconsider(Route route, String leader, String current, double rangeShare, long now) {
+        if (detector.isSuspected(current)) {
+            // The round chooses a substitute, and most suspicions end within milliseconds.
+            return current;
+        }
         double currentShare = getBusyShare(current, now);
         if (!current.equals(leader) && getBusyShare(leader, now) + rangeShare < MIN_BUSY_SHARE - MARGIN) {
             return random.nextDouble() < GAIN ? leader : current;
@@ -110,6 +117,9 @@ final class EvaluatorBalancer {
     }
 
     private double getBusyShare(String nodeId, long now) {
+        if (detector.isSuspected(nodeId)) {
+            return 1;
+        }
         NodeLoad load = loadsByNodeId.get(nodeId);
         return load == null || now - load.timeNanos() > STALE_NANOS ? 0 : load.busyShare();
     }

@@ -25,6 +25,11 @@ public final class HedgePolicy {
     /** Covers the requests that are in flight to a node when it fails, several times over. */
     private static final double MAX_TOKENS = 16;
 
+    /** A silent node does no work, so hedging it needs no token. Under load, scheduling delays look like silence. */
+    private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
+
     private static final long PROBE_SLACK_NANOS = MILLISECONDS.toNanos(2);
 
     /** A node that answers probes is hedged only this far behind three times the median: loads differ by 2x normally. */
@@ -134,7 +139,8 @@ public final class HedgePolicy {
                 detector.probeLateNode(attempt.nodeId);
             }
             boolean isSuspected = detector.isSuspected(attempt.nodeId);
-            if (isSuspected && (!attempt.isExpensive || detector.isUnresponsive(attempt.nodeId))) {
+            long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+            if (isSuspected && (!attempt.isExpensive || detector.isSilent(attempt.nodeId, silenceNanos))) {
                 return true;
             }
             // A hedge takes about as long as a request usually does, so an earlier one would seldom finish first.

@@ -30,7 +30,7 @@ public final class QuorumReader {
         this.view = view;
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         loop = environment.loop();
-        balancer = new EvaluatorBalancer(loop, environment.random());
+        balancer = new EvaluatorBalancer(loop, environment.random(), rpc.getDetector());
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");

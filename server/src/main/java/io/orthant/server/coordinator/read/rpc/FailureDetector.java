@@ -28,9 +28,6 @@ public final class FailureDetector {
     /** A node that keeps replying is probed this rarely; its replies may still be late because its network is slow. */
     private static final long RESPONSIVE_PROBE_GAP_NANOS = MILLISECONDS.toNanos(250);
 
-    /** Longer than scheduling delays and young collections, which are what hedges must not amplify. */
-    private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(60);
-
     /** About the cost of restarting a wide breakdown. */
     private static final long STOPPED_NANOS = MILLISECONDS.toNanos(250);
 
@@ -105,11 +102,6 @@ public final class FailureDetector {
         // Probing on use lets a node recover without any timer for it.
         sendProbe(nodeId, peer, MIN_PROBE_GAP_NANOS);
         return true;
-    }
-
-    /** Returns whether the node has stopped, as opposed to being short of CPU like all the others. */
-    public boolean isUnresponsive(String nodeId) {
-        return isSilent(nodeId, UNRESPONSIVE_NANOS);
     }
 
     /** Returns whether work that only this node can finish should restart elsewhere. */
@@ -207,7 +199,8 @@ public final class FailureDetector {
         peer.missingProbeCount = RECOVERY_PROBE_COUNT;
     }
 
-    private boolean isSilent(String nodeId, long durationNanos) {
+    /** Returns whether the node is disconnected, or has sent nothing for {@code durationNanos} after a probe. */
+    public boolean isSilent(String nodeId, long durationNanos) {
         Peer peer = peers.get(nodeId);
         return peer != null && (peer.isDisconnected || hasLasted(peer.silentSince, durationNanos));
     }
