@@ -98,6 +98,8 @@ public final class FrameService {
         activeJobCount += frame.jobs().size();
         FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), planCache, evaluations -> {
             activeJobCount -= frame.jobs().size();
+            // A finished task would keep its replica, and with it deleted files, reachable after a move.
+            latestTasks.values().removeIf(RangeTask::isTaken);
             call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));
         });
         List<Runnable> delayedStarts = new ArrayList<>(0);

@@ -80,6 +80,10 @@ final class RangeTask implements Runnable {
         load.addBusyTime(elapsedNanos);
     }
 
+    synchronized boolean isTaken() {
+        return view == null;
+    }
+
     private synchronized ReadView takeView() {
         ReadView taken = Objects.requireNonNull(view);
         view = null;
