@@ -354,6 +354,27 @@ paths:
               schema: { $ref: "#/components/schemas/Nodes" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [Cluster]
+      summary: Identify the cluster
+      x-role: count
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_id]
+                properties:
+                  cluster_id: { type: string, description: New after each founding. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/admin/init:
     post:
       operationId: initializeCluster

@@ -5,6 +5,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StopSafety;
+import io.orthant.server.backup.BackupCoordinator;
 import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.net.URI;
@@ -185,7 +186,14 @@ public final class LocalCluster implements AutoCloseable {
     public void awaitReady(String nodeId) throws IOException {
         try (OrthantClient client = connectDirectly(getNode(nodeId))) {
             children.waitUntil(nodeId + " serves", () -> {
-                client.count("ALL");
+                try {
+                    client.count("ALL");
+                } catch (OrthantException e) {
+                    // The nodes must keep running, so that the restore can be repeated.
+                    if (!e.getDetail().equals(BackupCoordinator.UNFINISHED_RESTORE_DETAIL)) {
+                        throw e;
+                    }
+                }
                 return null;
             });
         }

@@ -2,6 +2,7 @@ package io.orthant.cli.command;
 
 import io.orthant.cli.kafka.KafkaIngest;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ClusterResponse;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -67,7 +68,9 @@ public final class IngestCommand {
                 KafkaIngest ingest = new KafkaIngest(
                         new KafkaIngest.Settings(
                                 bootstrapServers, topics, groupId, properties, deadLetterFile, stopsAtEnd),
-                        client::updateAsync);
+                        client::updateAsync,
+                        () -> client.getAsync("/v1/cluster", ClusterResponse.class)
+                                .thenApply(ClusterResponse::clusterId));
                 Runtime.getRuntime().addShutdownHook(new Thread(ingest::stopAndAwait, "ingest-shutdown"));
                 System.out.println("Applied " + ingest.ingestRecords() + " updates.");
             }

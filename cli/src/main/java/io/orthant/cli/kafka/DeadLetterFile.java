@@ -4,14 +4,14 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.orthant.client.api.Json;
+import io.orthant.server.runtime.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +24,8 @@ final class DeadLetterFile implements Closeable {
     private boolean hasUnsyncedEntry;
 
     DeadLetterFile(Path path) throws IOException {
-        channel = FileChannel.open(
-                path,
-                Set.of(CREATE, APPEND),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        try (FileChannel directory = FileChannel.open(path.toAbsolutePath().getParent())) {
-            directory.force(true);
-        }
+        channel = PrivateFiles.openFile(path, CREATE, APPEND);
+        PrivateFiles.syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
     }
 
     void appendRecord(ConsumerRecord<byte[], byte[]> record, String error) throws IOException {

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -66,6 +68,7 @@ public final class KafkaIngest {
 
     private final Settings settings;
     private final UpdateSender sender;
+    private final ClusterBinding binding;
     private final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
     private final CountDownLatch finished = new CountDownLatch(1);
     private final Properties properties = new Properties();
@@ -75,7 +78,10 @@ public final class KafkaIngest {
     private boolean hasAssignment;
     private @Nullable String invalidRecordError;
 
-    public KafkaIngest(Settings settings, UpdateSender sender) throws IOException {
+    /** @param clusterIdFetcher asks the cluster that {@code sender} writes to for its ID */
+    public KafkaIngest(Settings settings, UpdateSender sender, Supplier<CompletableFuture<String>> clusterIdFetcher)
+            throws IOException {
+        binding = new ClusterBinding(clusterIdFetcher);
         this.settings = settings;
         this.sender = sender;
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
@@ -172,6 +178,7 @@ public final class KafkaIngest {
             }
             if (System.nanoTime() - nextCommitNanos >= 0) {
                 nextCommitNanos = System.nanoTime() + COMMIT_PERIOD_NANOS;
+                binding.checkCluster();
                 consumer.commitAsync(collectOffsets(writers.keySet()), (_, failure) -> logCommitFailure(failure));
             }
         }
@@ -228,7 +235,7 @@ public final class KafkaIngest {
             PartitionWriter writer = writers.get(partition);
             Long offset = writer == null ? null : writer.findCommittableOffset();
             if (offset != null) {
-                offsets.put(partition, new OffsetAndMetadata(offset));
+                offsets.put(partition, binding.createCommit(offset));
             }
         }
         return offsets;
@@ -273,6 +280,7 @@ public final class KafkaIngest {
 
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+            binding.checkCommits(consumer.committed(Set.copyOf(partitions)));
             Map<String, String> topicIds = new HashMap<>();
             for (TopicPartition partition : partitions) {
                 String topicId = topicIds.computeIfAbsent(partition.topic(), topic -> getTopicId(admin, topic));

@@ -48,6 +48,10 @@ import org.slf4j.LoggerFactory;
  * thread but the event loop may call them.
  */
 public final class BackupCoordinator {
+    /** The error detail of a request for data while {@link #hasUnfinishedRestore}. */
+    public static final String UNFINISHED_RESTORE_DETAIL =
+            "a restore is running or was interrupted, so the data is incomplete; repeat an interrupted restore to finish it";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
 
     /** The metadata key of an unfinished restore. Its value is the backup's ID and the prefix of the restore's producers. */
@@ -124,6 +128,11 @@ public final class BackupCoordinator {
         });
     }
 
+    /** Returns whether this node knows of a restore that has not succeeded. It does not block. */
+    public boolean hasUnfinishedRestore() {
+        return view.getMetadata().containsKey(RESTORE_KEY);
+    }
+
     /** Checks the manifest, and the checksum and content of every file. */
     public BackupSummary verifyBackup(String name) {
         BackupDirectory directory = new BackupDirectory(root, name);
@@ -152,13 +161,13 @@ public final class BackupCoordinator {
             admin.putMetadata(RESTORE_KEY, restoreId, STEP_TIMEOUT).join();
             processFiles(name, manifest, file -> new RestoreTask(file, restoreId + "/" + file.fromId()));
             ContentCounts restored = countContent();
-            admin.putMetadata(RESTORE_KEY, null, STEP_TIMEOUT).join();
             if (!restored.equals(manifest.sumCounts())) {
                 throw new OrthantException(
                         ErrorCode.CONFLICT,
                         "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
                                 + manifest.sumCounts() + "; stop all writers and restore into a new cluster");
             }
+            admin.putMetadata(RESTORE_KEY, null, STEP_TIMEOUT).join();
             return manifest.summarize(name);
         });
     }

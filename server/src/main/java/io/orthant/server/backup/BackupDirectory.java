@@ -2,12 +2,12 @@ package io.orthant.server.backup;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.runtime.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -16,8 +16,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -51,11 +49,9 @@ final class BackupDirectory {
 
     /** Creates the directory, readable only by this user since it will hold personal data. */
     void createDirectory() throws IOException {
-        Path root = Objects.requireNonNull(path.toAbsolutePath().getParent());
-        Files.createDirectories(root);
+
         try {
-            Files.createDirectory(
-                    path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            PrivateFiles.createDirectory(path);
         } catch (FileAlreadyExistsException e) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
@@ -64,11 +60,10 @@ final class BackupDirectory {
                             + "; choose another name",
                     e);
         }
-        syncDirectory(root);
     }
 
     FileChannel createFile(String fileName) throws IOException {
-        return FileChannel.open(resolveFile(fileName), CREATE_NEW, WRITE);
+        return PrivateFiles.openFile(resolveFile(fileName), CREATE_NEW, WRITE);
     }
 
     InputStream openFile(String fileName) throws IOException {
@@ -100,9 +95,9 @@ final class BackupDirectory {
             Channels.newOutputStream(channel).write(manifest.toJson());
             channel.force(true);
         }
-        syncDirectory(path);
+        PrivateFiles.syncPath(path);
         Files.move(path.resolve(temporaryName), path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(path);
+        PrivateFiles.syncPath(path);
     }
 
     /** Removes a directory that {@link #createDirectory()} made for a backup that then failed. */
@@ -130,11 +125,5 @@ final class BackupDirectory {
                     path + " is not a directory; --backup-dir must name the same shared directory on every node");
         }
         return path.resolve(fileName);
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
-            channel.force(true);
-        }
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,15 @@ final class BatchSender {
     private final WriteCoordinator writes;
     private final EventLoop loop;
     private final WriteOptions options;
+    private final BooleanSupplier isAbandoned;
     private final Deque<Pending> pendingBatches = new ArrayDeque<>();
     private long sentCount;
     private boolean isWholeInOneBatch;
     private long durableCount;
     private @Nullable String durablePosition;
 
-    BatchSender(WriteCoordinator writes, EventLoop loop, Duration timeout) {
+    BatchSender(WriteCoordinator writes, EventLoop loop, Duration timeout, BooleanSupplier isAbandoned) {
+        this.isAbandoned = isAbandoned;
         this.writes = writes;
         this.loop = loop;
         this.options = WriteOptions.withTimeout(timeout);
@@ -110,6 +113,10 @@ final class BatchSender {
 
     /** Repeats a batch that was refused as a whole; the coordinator retries everything else itself. */
     private CompletableFuture<Void> submitBatch(ImportBatch batch, IdInterval interval, long deadlineNanos) {
+        // The client may have repeated the import elsewhere, and this copy would undo the writes that followed.
+        if (isAbandoned.getAsBoolean()) {
+            return CompletableFuture.failedFuture(new OrthantException(ErrorCode.TRANSPORT, "the client disconnected"));
+        }
         return writes.update(batch.updates(), interval, options).exceptionallyCompose(failure -> {
             if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
                     || loop.getNanoTime() - deadlineNanos >= 0) {

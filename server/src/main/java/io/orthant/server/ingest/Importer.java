@@ -13,6 +13,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -32,6 +33,9 @@ public final class Importer {
 
     /** A waiting import holds only its connection. */
     private static final int MAX_WAITING_COUNT = 256;
+
+    /** Far more than the byte order mark and line ends that a tool writes around no data. */
+    private static final int MAX_BLANK_BYTES = 4096;
 
     private final Environment environment;
     private final WriteCoordinator writes;
@@ -64,11 +68,11 @@ public final class Importer {
     public long importStream(InputStream body, ImportOptions options) {
         String tag = getValidTag(options);
         acquirePermit(options.timeout());
-        BatchSender sender = new BatchSender(writes, environment.loop(), options.timeout());
+        BatchSender sender = new BatchSender(writes, environment.loop(), options.timeout(), options.isAbandoned());
         try {
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
-                readBody(countedBody, options.format(), tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
+                readBody(countedBody, options, tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
                 return sender.finishImport();
             }
             try (TagReplacer replacer = new TagReplacer(
@@ -77,18 +81,14 @@ public final class Importer {
                     isRoaring(options.format()),
                     sender,
                     options.timeout())) {
-                readBody(countedBody, options.format(), tag, replacer);
-                if (countedBody.getByteCount() == 0) {
-                    throw new InvalidImportException(
-                            "the input is empty, as after a failed export; to empty the tag, import only the header user_id");
-                }
+                readBody(countedBody, options, tag, replacer);
                 return replacer.finishReplacement();
             }
         } catch (IOException e) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST, describeInputError(e) + "; " + sender.describeProgress(), e);
         } catch (OrthantException e) {
-            throw e.getCode().isRetryable()
+            throw e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT
                     ? translateWriteError(e, sender)
                     : new OrthantException(e.getCode(), e.getDetail() + "; " + sender.describeProgress(), e);
         } finally {
@@ -96,11 +96,15 @@ public final class Importer {
         }
     }
 
-    private void readBody(ImportBody body, ImportFormat format, @Nullable String tag, ImportBatch.Sink sink)
+    private void readBody(ImportBody body, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
             throws IOException {
+        ImportFormat format = options.format();
         try (InputStream content = body.openContent();
                 ImportStage stage = new ImportStage(
                         environment.disk(), nextImportId.getAndIncrement(), admin, body::getByteCount, sink)) {
+            if (options.replaces()) {
+                requireNonBlank(content);
+            }
             switch (format) {
                 case CSV, IDS -> TableImportReader.readTable(content, tag, stage);
                 case ROARING32, ROARING64 ->
@@ -109,6 +113,20 @@ public final class Importer {
                 case BUNDLE -> new RoaringImportReader(content, stage).readBundle();
             }
             stage.releaseBatches();
+        }
+    }
+
+    /** Peeks at {@code content}, which a failed export leaves blank whether or not it was compressed afterwards. */
+    private static void requireNonBlank(InputStream content) throws IOException {
+        content.mark(MAX_BLANK_BYTES);
+        byte[] start = content.readNBytes(MAX_BLANK_BYTES);
+        content.reset();
+        if (start.length < MAX_BLANK_BYTES
+                && new String(start, StandardCharsets.UTF_8)
+                        .replace("\uFEFF", "")
+                        .isBlank()) {
+            throw new InvalidImportException(
+                    "the input is empty, as after a failed export; to empty the tag, import only the header user_id");
         }
     }
 

@@ -79,6 +79,11 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
+    public CompletableFuture<Long> getClusterId() {
+        return runAsMember(() -> CompletableFuture.completedFuture(membership.getClusterId()));
+    }
+
+    @Override
     public CompletableFuture<List<NodeInfo>> listNodes() {
         return CompletableFuture.completedFuture(directory.getNodes());
     }

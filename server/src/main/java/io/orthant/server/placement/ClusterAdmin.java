@@ -21,6 +21,9 @@ public interface ClusterAdmin {
     /** Returns the data ranges in ascending order, as their replicas report them now. Needs no controller. */
     CompletableFuture<List<RangeInfo>> listRanges();
 
+    /** Returns the random ID that the founding gave the cluster. Needs no controller. */
+    CompletableFuture<Long> getClusterId();
+
     /** Returns the members, sorted by node ID. Needs no controller. */
     CompletableFuture<List<NodeInfo>> listNodes();
 

@@ -97,6 +97,10 @@ final class Membership {
         return clusterId != 0;
     }
 
+    long getClusterId() {
+        return clusterId;
+    }
+
     boolean hasJoinedEmpty() {
         return hasJoinedEmpty;
     }

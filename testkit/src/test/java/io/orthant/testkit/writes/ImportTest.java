@@ -12,13 +12,17 @@ import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.testkit.cluster.Waits;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,7 +73,32 @@ class ImportTest {
     }
 
     @Test
-    void replaceIsAtomicWithinEachRangeAndClearsRangesWithoutNewMembers() {
+    void importEndsWhenItsClientHasDisconnected() throws IOException {
+        client.update(List.of(Update.add("abandoned", 0)));
+        // Small enough for the socket's buffer, and long to parse, so the disconnect precedes the first batch.
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(body)) {
+            output.write("7\n".repeat(5_000_000).getBytes(UTF_8));
+        }
+        URI url = URI.create(cluster.getNode("n1").httpUrl());
+        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            String head =
+                    "POST /v1/import?format=ids&tag=abandoned HTTP/1.1\r\nContent-Length: " + body.size() + "\r\n\r\n";
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            body.writeTo(socket.getOutputStream());
+        }
+
+        Waits.waitUntil(
+                "the import has ended",
+                Duration.ofMinutes(1),
+                () -> client.getMetricsAsync(url.toString())
+                        .join()
+                        .contains("endpoint=\"POST /v1/import\",outcome=\"transport\""));
+        assertThat(client.count("abandoned")).isEqualTo(1);
+    }
+
+    @Test
+    void replaceIsAtomicWithinEachRangeAndClearsRangesWithoutNewMembers() throws IOException {
         RoaringBitmap even = generateEveryOtherId(0, 2 * RANGE_BOUND);
         RoaringBitmap odd = generateEveryOtherId(1, 2 * RANGE_BOUND);
         client.importData(ImportFormat.ROARING32, "parity", false, serializeBitmap(even));
@@ -91,8 +120,12 @@ class ImportTest {
         client.importData(ImportFormat.IDS, "parity", true, "99999999\n4\n".getBytes(UTF_8));
         assertThat(client.listUsers("parity", 9, QueryOptions.DEFAULT).userIds())
                 .containsExactly(4, 99_999_999);
-        assertThatThrownBy(() -> client.importData(ImportFormat.IDS, "parity", true, new byte[0]))
-                .hasMessageContaining("the input is empty");
+        ByteArrayOutputStream emptyGzip = new ByteArrayOutputStream();
+        new GZIPOutputStream(emptyGzip).close();
+        for (byte[] blank : List.of(new byte[0], "\uFEFF\r\n".getBytes(UTF_8), emptyGzip.toByteArray())) {
+            assertThatThrownBy(() -> client.importData(ImportFormat.IDS, "parity", true, blank))
+                    .hasMessageContaining("the input is empty");
+        }
         client.importData(ImportFormat.ROARING32, "parity", true, serializeBitmap(new RoaringBitmap()));
         assertThat(client.count("parity")).isZero();
     }

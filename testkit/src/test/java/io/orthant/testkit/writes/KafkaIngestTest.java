@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -151,6 +152,38 @@ class KafkaIngestTest {
     }
 
     @Test
+    void offsetsOfAnotherClusterAreRefusedUntilTheyAreReset() throws Exception {
+        broker.createTopic("moved", 1);
+        broker.produceUpdate("moved", 0, "add", "moved", 1);
+        broker.flushRecords();
+        ingestToEnd("moved", null, client::updateAsync);
+        broker.produceUpdate("moved", 0, "add", "moved", 2);
+        broker.flushRecords();
+
+        assertThatThrownBy(() -> ingestToEnd("moved", null, client::updateAsync, () -> "restored"))
+                .hasMessageContaining("another Orthant cluster");
+        assertThat(listUsers("moved")).containsExactly(1);
+
+        broker.admin
+                .alterConsumerGroupOffsets("moved", Map.of(new TopicPartition("moved", 0), new OffsetAndMetadata(0)))
+                .all()
+                .get();
+        ingestToEnd("moved", null, client::updateAsync, () -> "restored");
+        assertThat(listUsers("moved")).containsExactly(1, 2);
+
+        AtomicLong fetchCount = new AtomicLong();
+        assertThatThrownBy(() -> ingestToEnd("moved", null, (_, _, _) -> new CompletableFuture<>(), () -> {
+                    if (fetchCount.getAndIncrement() > 0) {
+                        return "replaced while running";
+                    }
+                    broker.produceUpdate("moved", 0, "add", "moved", 3);
+                    broker.flushRecords();
+                    return "restored";
+                }))
+                .hasMessageContaining("another Orthant cluster");
+    }
+
+    @Test
     void keepsOrderWhileConsumersAreKilledAndPaused(@TempDir Path directory) throws Exception {
         int partitionCount = 4;
         broker.createTopic("faults", partitionCount);
@@ -200,9 +233,15 @@ class KafkaIngestTest {
 
     private static void ingestToEnd(String topic, Path deadLetterFile, KafkaIngest.UpdateSender sender)
             throws IOException {
+        ingestToEnd(topic, deadLetterFile, sender, () -> "first");
+    }
+
+    private static void ingestToEnd(
+            String topic, Path deadLetterFile, KafkaIngest.UpdateSender sender, Supplier<String> clusterId)
+            throws IOException {
         KafkaIngest.Settings settings =
                 new KafkaIngest.Settings(broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true);
-        new KafkaIngest(settings, sender).ingestRecords();
+        new KafkaIngest(settings, sender, () -> CompletableFuture.completedFuture(clusterId.get())).ingestRecords();
     }
 
     private static long[] listUsers(String tag) {

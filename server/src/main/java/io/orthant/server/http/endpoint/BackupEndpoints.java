@@ -12,9 +12,9 @@ import java.util.function.Function;
 public final class BackupEndpoints {
     private BackupEndpoints() {}
 
-    public static List<Endpoint> listEndpoints(BackupCoordinator backups) {
+    public static List<Endpoint> listEndpoints(BackupCoordinator backups, RestoreGate gate) {
         return List.of(
-                createCommand("backup", backups::createBackup),
+                gate.guardEndpoint(createCommand("backup", backups::createBackup)),
                 createCommand("backup/verify", backups::verifyBackup),
                 createCommand("restore", backups::restoreBackup));
     }

@@ -3,6 +3,7 @@ package io.orthant.server.http.endpoint;
 import static io.orthant.server.http.parameter.Fields.NODE_ID;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.NodeInfo;
 import io.orthant.client.api.NodesResponse;
 import io.orthant.client.api.StopSafety;
@@ -65,6 +66,9 @@ public final class ClusterEndpoints {
         return List.of(
                 createListing("/ranges", this::listRanges),
                 createListing("/nodes", this::listNodes),
+                createListing(
+                        "/cluster",
+                        () -> admin.getClusterId().thenApply(id -> new ClusterResponse(Long.toHexString(id)))),
                 Endpoint.ofApi(
                         "/admin/safe-to-stop",
                         Role.ADMIN,

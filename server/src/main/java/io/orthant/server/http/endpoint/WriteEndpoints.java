@@ -121,7 +121,8 @@ public final class WriteEndpoints {
                 parameters.require(Fields.IMPORT_FORMAT),
                 parameters.find(Fields.TAG),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
-                request.getTimeout(DEFAULT_IMPORT_TIMEOUT));
+                request.getTimeout(DEFAULT_IMPORT_TIMEOUT),
+                request::isDisconnected);
         return CompletableFuture.completedFuture(
                 new UpdateResponse(importer.importStream(request.getBodyStream(), options)));
     }

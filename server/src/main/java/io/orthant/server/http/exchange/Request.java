@@ -70,6 +70,11 @@ public final class Request {
         return future;
     }
 
+    /** Any thread may call it. */
+    public boolean isDisconnected() {
+        return disconnection.isDone();
+    }
+
     /** Reserves memory until the response is sent, or throws {@code overloaded}. */
     public void reserveMemory(long byteCount) {
         neededBytes += byteCount;
