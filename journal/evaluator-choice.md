@@ -1,0 +1,32 @@
+# Which replica evaluates
+
+**Problem.** By design the leader evaluates, because rule L always holds there. On 27 VMs of 2 cores (54 million users,
+206 ranges, 70,000 updates/s) the cluster was saturated at 1,000 counts/s with less than half of its CPU in use. After a
+restart of all nodes, with automatic placement off, nodes led between 0 and 26 ranges, and their evaluation threads used
+between 0 and 128% of a core. The VMs also differed by a factor of three in a plain loop. A count waits for the slowest.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Leave it to the placement controller, which moves leaders | It still does, but it acts on periodic reports, and a transfer interrupts writes |
+| The least loaded replica for each batch | Not built: all coordinators would jump to the same node, and each range would occupy three nodes' caches |
+| A sticky choice that moves with a probability in proportion to the imbalance | Built: `EvaluatorBalancer` |
+
+Each reply carries the node's worker utilization, and each evaluation its cost. Every 300 ms a range may move to its
+least busy voter, if its node is above 20% and the difference exceeds the range's own cost. It returns to the leader
+when that is idle.
+
+| 1,000 counts/s, aggregator tree, one run each | Evaluation CPU per node, % of a core | Busiest / median CPU | p50, ms |
+|---|---|---|---|
+| leaders only | 0 to 128 | 1.65 | 1,897 (growing) |
+| balanced | 51 to 96 | 1.19 | 702 |
+
+Balance alone did not end the saturation; the next causes are in [hedging.md](hedging.md) and [fan-out.md](fan-out.md).
+
+## Rule F on a healthy range
+
+A follower's evaluation fails if both other replicas learn of a commit, and attest, after it has taken its version. With
+100 write requests per second and a millisecond between frames that would be about one range in ten, so nearly every
+round would need a second pass. A follower therefore takes its version 2 ms after the frame arrives. With hedging off,
+0.1 of 206 ranges per round needed a retry. A run without the delay was not made.
