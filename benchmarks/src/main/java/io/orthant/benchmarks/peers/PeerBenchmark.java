@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         description = "Compare the evaluator with other bitmap engines on one thread, and check that all counts agree.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class PeerBenchmark implements Callable<Integer> {
     enum Peer {
         NONE,

@@ -26,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** A range on real files that is loaded, updated and checkpointed as on a node, with a clock on each step. */
 final class StoredRange {
     /** The heap at which a range is checkpointed: a node's budget, shared by some twenty ranges. */
-    private static final long MAX_DELTA_BYTES = Long.getLong("tune.delta", 8) << 20;
+    private static final long MAX_DELTA_BYTES = 8 << 20;
 
     private static final int MAX_LOAD_BATCH_BYTES = 4 << 20;
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * clipped to the version's.
  */
 public final class Evaluator {
-    /** The plans of one shared pass. More would share more, but their bitsets would no longer fit the L2 cache. */
-    private static final int MAX_SHARED_PLANS = Integer.getInteger("tune.shared", 32);
+    /** The plans of one shared pass. The bitsets of more would no longer fit the L2 cache. */
+    private static final int MAX_SHARED_PLANS = 32;
 
     /** The estimated nanoseconds after which a page of a breakdown ends, so that counts can run in between. */
     private static final long MAX_PAGE_COST = 3_000_000;
@@ -40,7 +40,7 @@ public final class Evaluator {
 
     /**
      * Evaluates queries on synthetic data for a second or two, so that the JIT has compiled every path before the first
-     * real query. Until it has, the Vector API runs about a hundred times slower.
+     * real query. Until it has, the Vector API allocates an object for every vector.
      */
     public static void warmUp() {
         WarmUp.run();

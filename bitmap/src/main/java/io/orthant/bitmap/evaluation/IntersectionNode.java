@@ -13,10 +13,10 @@ import java.util.Arrays;
  */
 final class IntersectionNode implements Node {
     /** Probing more candidates touches most cache lines of a bitset, and more slowly than streaming does. */
-    private static final int MAX_CANDIDATES = Integer.getInteger("tune.candidates", 96);
+    private static final int MAX_CANDIDATES = 96;
 
     /** A lone union is counted faster in a bitset, unless it is this small. */
-    private static final int MAX_LONE_CANDIDATES = Integer.getInteger("tune.lone", 24);
+    private static final int MAX_LONE_CANDIDATES = 24;
 
     private final Workspace workspace;
     private final Scratch scratch;

@@ -28,7 +28,7 @@ final class WarmUp {
     private static final int TAG_COUNT = 64;
     private static final int PLAN_COUNT = 120;
 
-    /** Each hot method then has some 100,000 calls; the optimizing compiler starts at 15,000. */
+    /** The methods that run once per range then reach the 15,000 calls at which the optimizing compiler starts. */
     private static final int ROUND_COUNT = 120;
 
     private static final List<String> TEMPLATES = List.of(
@@ -64,8 +64,10 @@ final class WarmUp {
                 store.finishCheckpoint(
                         checkpoint, SegmentFile.open("warm-up", MemorySegment.ofArray(output.toByteArray())));
             }
+            // Odd rounds read a version that the delta has already moved past.
+            RangeVersion earlier = store.getVersion();
             applyUpdates();
-            RangeVersion version = store.getVersion();
+            RangeVersion version = round % 2 == 0 ? store.getVersion() : earlier;
             for (Plan plan : plans) {
                 evaluator.count(plan, version, IdInterval.ALL);
             }
@@ -91,6 +93,10 @@ final class WarmUp {
 
     private void applyUpdates() {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        batch.append(
+                UpdateBatch.Kind.ADD,
+                "t1",
+                IdSet.of(random.longs(100, 0, Bitsets.BITS).toArray()));
         for (int index = 0; index < 200; index++) {
             batch.append(
                     random.nextInt(4) == 0 ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD,

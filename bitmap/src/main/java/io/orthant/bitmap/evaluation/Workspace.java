@@ -80,6 +80,14 @@ final class Workspace implements AutoCloseable {
 
     @Override
     public void close() {
+        try {
+            releaseResources();
+        } finally {
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    private void releaseResources() {
         for (int index = 0; index < usedCursorCount; index++) {
             cursors.get(index).close();
         }
@@ -93,7 +101,6 @@ final class Workspace implements AutoCloseable {
         pass.reset();
         windowBlocks.popTo(0);
         scratch.popTo(0);
-        Reference.reachabilityFence(this);
     }
 
     private Node bindIntersection(Term.Intersection term, RangeVersion version) {

@@ -33,7 +33,7 @@ public final class BitsetLoader {
     private long sink;
 
     public void add(long bitset) {
-        int slot = (int) (bitset * 0x9E3779B97F4A7C15L >>> (Long.SIZE - RECENT_BITS));
+        int slot = (int) ((bitset * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - RECENT_BITS));
         if (recentBitsets[slot] != bitset) {
             recentBitsets[slot] = bitset;
             streams[streamCount++] = bitset;

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class Checkpoint {
     /** Longer edits are written as a container: more bytes to write, but less work in every count (journal/delta.md). */
-    private static final int MAX_EDIT_COUNT = Integer.getInteger("tune.file", 256);
+    private static final int MAX_EDIT_COUNT = 256;
 
     private final RangeVersion version;
     private final List<SegmentFile> retainedFiles;
@@ -43,12 +43,16 @@ public final class Checkpoint {
      */
     public void writeTo(WritableByteChannel channel) throws IOException {
         SegmentWriter writer = new SegmentWriter(channel);
+        Scratch scratch = new Scratch();
         boolean hasReadRetainedFiles;
         try {
-            hasReadRetainedFiles = writeRecords(writer);
+            hasReadRetainedFiles = writeRecords(writer, scratch);
         } catch (RuntimeException e) {
             verifyFiles(List.of(version.layers));
             throw e;
+        } finally {
+            Reference.reachabilityFence(scratch);
+            Reference.reachabilityFence(version);
         }
         // After reading, so that damage at any earlier time is found.
         verifyFiles(hasReadRetainedFiles ? List.of(version.layers) : replacedLayers);
@@ -56,8 +60,7 @@ public final class Checkpoint {
     }
 
     /** Returns whether the output may contain bytes of a retained file. */
-    private boolean writeRecords(SegmentWriter writer) throws IOException {
-        Scratch scratch = new Scratch();
+    private boolean writeRecords(SegmentWriter writer, Scratch scratch) throws IOException {
         RangeVersion replaced = new RangeVersion(version.getInterval(), replacedLayers.toArray(Layer[]::new));
         TagCursor changes = new TagCursor(scratch);
         TagCursor members = new TagCursor(scratch);
@@ -81,8 +84,7 @@ public final class Checkpoint {
                 hasContainers |= writeChanges(writer, key, changes, members);
             }
         }
-        Reference.reachabilityFence(scratch);
-        Reference.reachabilityFence(version);
+
         return hasContainers;
     }
 

@@ -150,7 +150,7 @@ final class DeltaTags {
         int offset = DeltaMemory.getOffset(record);
         page[offset + NAME_LENGTH] = key.name.length;
         for (int index = 0; index < key.name.length; index++) {
-            page[offset + NAME + index / Integer.BYTES] |= Byte.toUnsignedInt(key.name[index]) << index * Byte.SIZE;
+            page[offset + NAME + index / Integer.BYTES] |= Byte.toUnsignedInt(key.name[index]) << (index * Byte.SIZE);
         }
         if (2 * ++recordCount > slots.length) {
             long[] larger = new long[2 * slots.length];
@@ -195,7 +195,7 @@ final class DeltaTags {
     }
 
     private static byte getNameByte(int[] page, int offset, int index) {
-        return (byte) (page[offset + NAME + index / Integer.BYTES] >>> index * Byte.SIZE);
+        return (byte) (page[offset + NAME + index / Integer.BYTES] >>> (index * Byte.SIZE));
     }
 
     private IntStream streamRecords(int from, int to) {

@@ -12,7 +12,7 @@ import java.lang.foreign.ValueLayout;
  */
 final class EditLog {
     /** More edits become a container: it costs 8 KiB of the delta, but they cost every count (journal/delta.md). */
-    static final int MAX_COUNT = Integer.getInteger("tune.heap", 512);
+    static final int MAX_COUNT = 512;
 
     /** Most logs of a scattered update stream never get more. */
     private static final int INITIAL_CAPACITY = 2;

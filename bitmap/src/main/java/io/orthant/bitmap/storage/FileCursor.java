@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a tag's record in a segment file. Its owner keeps the file reachable. */
 final class FileCursor extends LayerCursor {
     /** Sixteen of the longest arrays. More means bitsets, which are read faster later. */
-    private static final int MAX_PREFETCH_BYTES = Integer.getInteger("tune.prefetch", 40) << 10;
+    private static final int MAX_PREFETCH_BYTES = 40 << 10;
 
     private @Nullable SegmentFile file;
     private long firstChunk;

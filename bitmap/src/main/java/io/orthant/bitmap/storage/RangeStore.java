@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -207,8 +208,9 @@ public final class RangeStore {
     private static long countKnownUsers(IdInterval interval, List<SegmentFile> files) {
         long[] everyValue = new long[Bitsets.WORDS];
         Arrays.fill(everyValue, -1L);
+        TagCursor cursor = new TagCursor(new Scratch());
         return createVersion(interval, files, List.of())
-                .sumChunks(TagKey.KNOWN_USERS, cursor -> cursor.countMembersIn(everyValue));
+                .sumChunks(cursor, TagKey.KNOWN_USERS, _ -> cursor.countMembersIn(everyValue));
     }
 
     private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {

@@ -4,10 +4,9 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Scratch;
 import java.lang.ref.Reference;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,59 +69,45 @@ public final class RangeVersion {
 
     /** Overlaps the cache misses of opening cursors on {@code keys}. The result means nothing, but must be consumed. */
     public int prefetch(TagKey[] keys) {
-        int sum = 0;
-        for (Layer layer : layers) {
-            sum += layer.prefetch(keys);
+        try {
+            int sum = 0;
+            for (Layer layer : layers) {
+                sum += layer.prefetch(keys);
+            }
+            return sum;
+        } finally {
+            Reference.reachabilityFence(this);
         }
-        Reference.reachabilityFence(this);
-        return sum;
     }
 
     /** Returns a hash of the tags, their members and the known users that does not depend on the layers. Reads all. */
     public long computeDigest() {
         TagCursor cursor = new TagCursor(new Scratch());
-        long digest = 0;
-        Iterator<TagKey> keys = Stream.concat(streamTags("", null), Stream.of(TagKey.KNOWN_USERS))
-                .iterator();
-        while (keys.hasNext()) {
-            TagKey key = keys.next();
-            digest = mixDigest(digest, ~key.name.length);
-            for (byte next : key.name) {
-                digest = mixDigest(digest, next);
-            }
+        return Stream.concat(streamTags("", null), Stream.of(TagKey.KNOWN_USERS))
+                .mapToLong(key -> computeTagDigest(cursor, key))
+                .sum();
+    }
+
+    /** Returns the bytes of the containers and edits that reading {@code tag} involves, for the roofline of benchmarks. */
+    public long computeTagBytes(String tag) {
+        TagCursor cursor = new TagCursor(new Scratch());
+        return sumChunks(cursor, TagKey.of(tag), _ -> cursor.getByteCount());
+    }
+
+    /** Loads each chunk of a tag into {@code cursor}, and sums the results of {@code measure} for their indexes. */
+    long sumChunks(TagCursor cursor, TagKey key, LongUnaryOperator measure) {
+        try {
             cursor.open(this, key);
+            long sum = 0;
             for (long chunk = cursor.loadNextChunk(0);
                     chunk != TagCursor.NO_CHUNK;
                     chunk = cursor.loadNextChunk(chunk + 1)) {
-                char[] container = cursor.readContainer();
-                if (!Containers.isEmpty(container)) {
-                    digest = mixDigest(mixDigest(digest, chunk), container.length);
-                    for (char unit : container) {
-                        digest = mixDigest(digest, unit);
-                    }
-                }
+                sum += measure.applyAsLong(chunk);
             }
+            return sum;
+        } finally {
+            Reference.reachabilityFence(cursor);
         }
-        Reference.reachabilityFence(cursor);
-        return digest;
-    }
-
-    /** Returns the bytes of the containers and edits that reading {@code tag} involves. */
-    public long computeTagBytes(String tag) {
-        return sumChunks(TagKey.of(tag), TagCursor::getByteCount);
-    }
-
-    long sumChunks(TagKey key, ToLongFunction<TagCursor> measure) {
-        TagCursor cursor = new TagCursor(new Scratch());
-        cursor.open(this, key);
-        long sum = 0;
-        for (long chunk = cursor.loadNextChunk(0);
-                chunk != TagCursor.NO_CHUNK;
-                chunk = cursor.loadNextChunk(chunk + 1)) {
-            sum += measure.applyAsLong(cursor);
-        }
-        Reference.reachabilityFence(cursor);
-        return sum;
     }
 
     boolean hasTombstones() {
@@ -132,6 +117,25 @@ public final class RangeVersion {
             }
         }
         return false;
+    }
+
+    private long computeTagDigest(TagCursor cursor, TagKey key) {
+        long digest = sumChunks(cursor, key, chunk -> computeContainerDigest(chunk, cursor.readContainer()));
+        for (byte next : key.name) {
+            digest = mixDigest(digest, next);
+        }
+        return mixDigest(digest, key.name.length);
+    }
+
+    private static long computeContainerDigest(long chunkIndex, char[] container) {
+        if (Containers.isEmpty(container)) {
+            return 0;
+        }
+        long digest = mixDigest(0, chunkIndex);
+        for (char unit : container) {
+            digest = mixDigest(digest, unit);
+        }
+        return mixDigest(digest, container.length);
     }
 
     private static long mixDigest(long digest, long value) {

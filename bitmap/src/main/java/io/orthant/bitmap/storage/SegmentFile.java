@@ -155,10 +155,12 @@ public final class SegmentFile extends Layer {
     @Override
     @Nullable
     TagState findState(TagKey key) {
-        long record = findRecord(key);
-        TagState state = record == 0 ? null : getState(record);
-        Reference.reachabilityFence(this);
-        return state;
+        try {
+            long record = findRecord(key);
+            return record == 0 ? null : getState(record);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     @Override
@@ -201,12 +203,15 @@ public final class SegmentFile extends Layer {
     }
 
     private TagKey readKey(int ordinal) {
-        long record = locateRecord(Memory.getInt(recordsEnd + (long) ordinal * Integer.BYTES));
-        byte[] tagName = new byte[getNameLength(record)];
-        checkEnd(record + RECORD_NAME + tagName.length);
-        Memory.read(record + RECORD_NAME, tagName);
-        Reference.reachabilityFence(this);
-        return new TagKey(tagName);
+        try {
+            long record = locateRecord(Memory.getInt(recordsEnd + (long) ordinal * Integer.BYTES));
+            byte[] tagName = new byte[getNameLength(record)];
+            checkEnd(record + RECORD_NAME + tagName.length);
+            Memory.read(record + RECORD_NAME, tagName);
+            return new TagKey(tagName);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     private long locateRecord(int storedOffset) {

@@ -52,6 +52,6 @@ final class SegmentFormat {
     }
 
     static int getFirstSlot(int hash, int slotCount) {
-        return (int) (Integer.toUnsignedLong(hash) * slotCount >>> 32);
+        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> 32);
     }
 }

@@ -185,7 +185,7 @@ final class SegmentWriter {
         }
         for (int index = 0; index < byteCount; index++) {
             ensureRemaining();
-            buffer.put((byte) (value >>> index * Byte.SIZE));
+            buffer.put((byte) (value >>> (index * Byte.SIZE)));
         }
     }
 

@@ -24,12 +24,15 @@ public final class TagCursor {
     static final int MAX_LAYERS = 30;
 
     /** A binary search per candidate beats scattering an array that is this many times longer. */
-    public static final int SEARCH_RATIO = Integer.getInteger("tune.search", 24);
+    public static final int SEARCH_RATIO = 24;
 
     private static final LayerCursor[] NO_CURSORS = {};
 
     private final Scratch scratch;
+
+    @SuppressWarnings("unused") // Keeps the files mapped.
     private @Nullable RangeVersion version;
+
     private long firstChunk;
     private long lastChunk;
     private LayerCursor[] cursors = NO_CURSORS;

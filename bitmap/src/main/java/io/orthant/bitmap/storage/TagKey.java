@@ -78,6 +78,6 @@ public final class TagKey implements Comparable<TagKey> {
         for (byte next : name) {
             hash = (hash ^ Byte.toUnsignedInt(next)) * 0x100000001B3L;
         }
-        return (int) ((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L >>> 32);
+        return (int) (((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L) >>> 32);
     }
 }

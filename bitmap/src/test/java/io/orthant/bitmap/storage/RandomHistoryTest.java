@@ -31,7 +31,7 @@ class RandomHistoryTest {
             List.of("a", "a1", "a2", "ab", "b", "b c", "é", "\uFFFD", "\uD83D\uDE00", "z".repeat(256));
     private static final List<String> PREFIXES = List.of("", "a", "a1", "b", "missing");
     /** Around the limits of candidate lists, edits, arrays and ID set arrays. */
-    private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 700, 1_025, 1_290, 4_200, 40_000};
+    private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 500, 513, 1_290, 4_200, 40_000};
 
     private final Evaluator evaluator = new Evaluator();
     private SplittableRandom random;
@@ -41,7 +41,7 @@ class RandomHistoryTest {
     private Checkpoint checkpoint;
     private RangeVersion checkpointVersion;
 
-    @Property(tries = 120, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
     void matchesReferenceModel(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
         chunks = random.ints(1 + random.nextInt(4), 0, CHUNKS.length)

@@ -1,0 +1,41 @@
+package io.orthant.benchmarks.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.benchmarks.workload.Query;
+import io.orthant.benchmarks.workload.QueryGenerator;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class PeerBenchmarkTest {
+    @Test
+    void agreesWithRoaringBitmapAfterUpdates(@TempDir Path directory) {
+        StringWriter output = new StringWriter();
+        int exitCode = new CommandLine(new PeerBenchmark())
+                .setOut(new PrintWriter(output))
+                .execute(
+                        "--work-dir=" + directory,
+                        "--profile=SMALL",
+                        "--users=262144",
+                        "--range-bits=17",
+                        "--peers=ROARING",
+                        "--update-seconds=2",
+                        "--queries=2",
+                        "--rounds=1");
+        assertThat(exitCode).isZero();
+        assertThat(output.toString()).contains("1,000,000 updates", "| Orthant | RoaringBitmap |", "| Reference mix |");
+    }
+
+    @Test
+    void rejectsUnequalCounts() {
+        Comparison comparison = new Comparison(new QueryGenerator(1, 100), 0);
+        Query query = Query.ofTag(1);
+        comparison.checkCount("first", query, 5);
+        assertThatThrownBy(() -> comparison.checkCount("second", query, 6)).hasMessageContaining("6 instead of 5");
+    }
+}
