@@ -8,6 +8,8 @@ import io.orthant.server.security.SecurityOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -86,9 +88,11 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Option(
             names = "--accept-data-loss",
+            paramLabel = "TODAY",
             description =
-                    "Disaster recovery: serve from a disk that may be out of date without confirmation by other replicas.")
-    private boolean acceptsDataLoss;
+                    "Disaster recovery: for 15 minutes, a range that lost two replicas continues from the newest log that is left,"
+                            + " which may lack acknowledged writes. Takes effect only on the given local date, such as 2027-01-31.")
+    private @Nullable LocalDate dataLossDate;
 
     @Option(
             names = "--range-bytes",
@@ -101,6 +105,13 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // The date disarms an option that stays behind in a start script.
+        LocalDate today = LocalDate.now(ZoneId.systemDefault());
+        boolean acceptsDataLoss = today.equals(dataLossDate);
+        if (dataLossDate != null && !acceptsDataLoss) {
+            System.err.println(
+                    "orthant: warning: ignoring --accept-data-loss " + dataLossDate + ", since today is " + today);
+        }
         Node node = Node.start(new NodeOptions(
                 nodeId,
                 dataDirectory,

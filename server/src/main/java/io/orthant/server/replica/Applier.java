@@ -64,6 +64,15 @@ final class Applier {
         return storedBytes;
     }
 
+    long getProducerBytes() {
+        return state.getProducers().getByteCount();
+    }
+
+    /** Returns false while a worker has the state. */
+    boolean isKnownProducer(String producerId) {
+        return !isLent && state.getProducers().hasProducer(producerId);
+    }
+
     WriteSampler getWriteSampler() {
         return state.getWriteSampler();
     }

@@ -93,13 +93,16 @@ final class Checkpointer {
     private void trimLogs() {
         long dirtyBytes = 0;
         long retainedBytes = 0;
+        long producerBytes = 0;
         for (Replica replica : host.getReplicas()) {
             RaftNode raft = replica.getRaft();
             raft.getLog().trimPrefix(Math.min(replica.getPersistence().getImageIndex(), raft.getRetainIndex()));
             dirtyBytes += replica.getDirtyBytes();
             retainedBytes += getRetainedBytes(replica);
+            producerBytes += replica.getApplier().getProducerBytes();
         }
         memory.setUsedBytes(dirtyBytes);
+        memory.setProducerBytes(producerBytes);
         while (retainedBytes > memory.getRetentionLimit()) {
             Replica largest =
                     Collections.max(host.getReplicas(), Comparator.comparingLong(Checkpointer::getRetainedBytes));

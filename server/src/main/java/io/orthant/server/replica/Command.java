@@ -4,7 +4,8 @@ import java.util.List;
 
 /** The payload of a log entry. An entry with an empty payload only starts a term or changes the members. */
 public sealed interface Command {
-    List<Class<? extends Record>> TYPES = List.of(ApplyWrite.class, Split.class, CompareDigests.class);
+    List<Class<? extends Record>> TYPES =
+            List.of(ApplyWrite.class, Split.class, CompareDigests.class, AdvanceClock.class);
 
     /** @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer */
     record ApplyWrite(Write write, long elapsedMillis) implements Command {}
@@ -14,4 +15,7 @@ public sealed interface Command {
 
     /** Each replica computes a digest of its content at this index and sends it to the others. */
     record CompareDigests() implements Command {}
+
+    /** Lets producers expire without a write; {@code elapsedMillis} is as in {@link ApplyWrite}. */
+    record AdvanceClock(long elapsedMillis) implements Command {}
 }

@@ -4,26 +4,60 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Bounds the heap that logs and deltas take until a checkpoint releases it (I8). */
+/** Bounds the heap of logs and deltas until a checkpoint releases it, and of producer tables until they expire (I8). */
 final class MemoryBudget {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
+
+    /** One batch of the write-ahead log, limited to 2 GiB, must hold all unsaved entries and all producer tables. */
+    private static final long MAX_HEAP_BYTES = 4L << 30;
+
+    private static final long MAX_PRODUCER_BYTES = 1 << 30;
+
+    /** Even the smallest heap remembers 50,000 producers. */
+    private static final long MIN_PRODUCER_BYTES = 8 << 20;
+
     private final long heapBytes;
+    private final long producerLimitBytes;
+    private long producerBytes;
     private long usedBytes;
     private boolean isDiskLow;
     private boolean isCheckingDisk;
 
     MemoryBudget(long heapBytes) {
-        this.heapBytes = heapBytes;
+        this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
+        producerLimitBytes = Math.clamp(heapBytes / 6, MIN_PRODUCER_BYTES, MAX_PRODUCER_BYTES);
     }
 
-    /** The usage above which checkpoints run; capped because a restart replays this much. */
+    /** The usage above which checkpoints run. A restart replays this much. */
     long getCheckpointThreshold() {
-        return Math.min(heapBytes / 16, 256 << 20);
+        return heapBytes / 16;
     }
 
     /** The size of the checkpointed entries that are kept for lagging members. */
     long getRetentionLimit() {
         return heapBytes / 16;
+    }
+
+    /** The entries that one range may have waiting: enough to keep the followers' disks busy. */
+    long getUnappliedLimit() {
+        return Math.clamp(heapBytes / 128, 1 << 20, 16 << 20);
+    }
+
+    boolean admitsNewProducers() {
+        return producerBytes < producerLimitBytes;
+    }
+
+    void setProducerBytes(long byteCount) {
+        boolean wasAdmitting = admitsNewProducers();
+        producerBytes = byteCount;
+        if (wasAdmitting && !admitsNewProducers()) {
+            LOGGER.warn(
+                    "The producer tables take {} bytes, so new producer IDs are refused until old ones expire; reuse clients, or raise the heap",
+                    byteCount);
+        }
     }
 
     long getUsedBytes() {
@@ -53,9 +87,12 @@ final class MemoryBudget {
         });
     }
 
-    /** Bulk entries are refused first, so that an import does not stall the update stream. */
     boolean tryReserve(long byteCount) {
-        boolean isBulk = byteCount > Applier.SMALL_ENTRY_BYTES;
+        return tryReserve(byteCount, byteCount > Applier.SMALL_ENTRY_BYTES);
+    }
+
+    /** Bulk entries are refused first, so that an import does not stall the update stream. */
+    boolean tryReserve(long byteCount, boolean isBulk) {
         if (byteCount > 0 && (isBulk ? isDiskLow || usedBytes > heapBytes / 6 : usedBytes > heapBytes / 4)) {
             return false;
         }

@@ -4,24 +4,38 @@ import io.orthant.server.replica.RangeImage.Producer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The last sequence of each producer that wrote to a range. It is part of the replicated state. */
 final class ProducerTable {
     /** An hour above the documented 24. */
     private static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(25);
 
+    /** The heap of a map entry, its record and its string, besides the characters. */
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+
     /** Least recently used first. */
     private final LinkedHashMap<String, Producer> producers = new LinkedHashMap<>();
 
+    private final AtomicLong byteCount = new AtomicLong();
     private long clockMillis;
 
     ProducerTable(List<Producer> producers, long clockMillis) {
-        producers.forEach(producer -> this.producers.put(producer.producerId(), producer));
+        producers.forEach(this::putProducer);
         this.clockMillis = clockMillis;
     }
 
     List<Producer> getProducers() {
         return List.copyOf(producers.values());
+    }
+
+    /** Returns an estimate of the heap. Any thread may call it. */
+    long getByteCount() {
+        return byteCount.get();
+    }
+
+    boolean hasProducer(String producerId) {
+        return producers.containsKey(producerId);
     }
 
     long getClockMillis() {
@@ -32,7 +46,8 @@ final class ProducerTable {
         clockMillis += elapsedMillis;
         while (!producers.isEmpty()
                 && producers.firstEntry().getValue().clockMillis() < clockMillis - RETENTION_MILLIS) {
-            producers.pollFirstEntry();
+            byteCount.addAndGet(
+                    -ENTRY_OVERHEAD_BYTES - producers.pollFirstEntry().getKey().length());
         }
     }
 
@@ -44,10 +59,16 @@ final class ProducerTable {
 
     /** Returns false, and records nothing, if the producer is new and the table is full. */
     boolean recordSequence(String producerId, long sequence) {
-        if (producers.size() >= Write.MAX_PRODUCER_COUNT && !producers.containsKey(producerId)) {
+        if (producers.size() >= Write.MAX_PRODUCER_COUNT && !hasProducer(producerId)) {
             return false;
         }
-        producers.putLast(producerId, new Producer(producerId, sequence, clockMillis));
+        putProducer(new Producer(producerId, sequence, clockMillis));
         return true;
+    }
+
+    private void putProducer(Producer producer) {
+        if (producers.putLast(producer.producerId(), producer) == null) {
+            byteCount.addAndGet(ENTRY_OVERHEAD_BYTES + producer.producerId().length());
+        }
     }
 }

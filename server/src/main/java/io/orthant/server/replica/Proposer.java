@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The proposals of one leadership term, from their admission to their acknowledgement. */
 final class Proposer {
-    /** Enough to keep the followers' disks busy; more would only add latency for the writes behind it. */
-    private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+    /** Producers also expire in a range without writes, or one that refuses them; this is small against their retention. */
+    private static final long CLOCK_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private static final class Proposal {
         final long index;
@@ -36,6 +36,7 @@ final class Proposer {
     private final Queue<Proposal> unapplied = new ArrayDeque<>();
     private final Queue<Proposal> unacknowledged = new ArrayDeque<>();
     private long clockNanos;
+    private long lastSaveIndex;
 
     Proposer(EventLoop loop, MemoryBudget memory, Replica replica, Leader leader) {
         this.loop = loop;
@@ -50,23 +51,29 @@ final class Proposer {
     }
 
     void proposeWrite(Write write, WriteCallback callback) {
-        RaftLog log = replica.getRaft().getLog();
-        int byteCount = write.operation() instanceof Operation.Update update ? update.batch().length : 0;
-        long unappliedBytes = log.getBytesBetween(replica.getAppliedIndex(), log.getLastIndex());
+
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = replica.getDescriptor().interval();
         if (write.interval().firstId() != interval.firstId() || write.interval().lastId() > interval.lastId()) {
             callback.onOutcome(Outcome.WRONG_RANGE, 0);
         } else if (!leader.hasLiveQuorum()) {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
-        } else if (leader.isTransferring()
-                || unappliedBytes > MAX_UNAPPLIED_BYTES * (byteCount > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
-                || !memory.tryReserve(byteCount)) {
+        } else if (leader.isTransferring() || !tryReserveMemory(write)) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
-            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - clockNanos);
-            clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
-            propose(null, new Command.ApplyWrite(write, elapsedMillis), callback);
+            propose(null, new Command.ApplyWrite(write, takeElapsedMillis()), callback);
+            if (write.operation() instanceof Operation.SaveTag) {
+                lastSaveIndex = replica.getRaft().getLog().getLastIndex();
+            }
+        }
+    }
+
+    void proposeClockAdvanceIfDue() {
+        if (loop.getNanoTime() - clockNanos >= CLOCK_PERIOD_NANOS
+                && replica.getApplier().getProducerBytes() > 0
+                && !leader.isTransferring()
+                && leader.hasLiveQuorum()) {
+            propose(null, new Command.AdvanceClock(takeElapsedMillis()), (_, _) -> {});
         }
     }
 
@@ -126,6 +133,29 @@ final class Proposer {
         while (!unacknowledged.isEmpty()) {
             unacknowledged.remove().callback.onOutcome(Outcome.UNKNOWN, 0);
         }
+    }
+
+    private boolean tryReserveMemory(Write write) {
+        if (write.operation() instanceof Operation.PutMetadata) {
+            return true;
+        }
+        if (!memory.admitsNewProducers() && !replica.getApplier().isKnownProducer(write.producerId())) {
+            return false;
+        }
+        if (write.operation() instanceof Operation.Update(byte[] batch)) {
+            RaftLog log = replica.getRaft().getLog();
+            long unappliedBytes = log.getBytesBetween(replica.getAppliedIndex(), log.getLastIndex());
+            return unappliedBytes <= memory.getUnappliedLimit() * (batch.length > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
+                    && memory.tryReserve(batch.length);
+        }
+        // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
+        return lastSaveIndex <= replica.getAppliedIndex() && memory.tryReserve(1, true);
+    }
+
+    private long takeElapsedMillis() {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - clockNanos);
+        clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
+        return elapsedMillis;
     }
 
     private void propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {

@@ -79,6 +79,10 @@ final class RangeState {
         return store;
     }
 
+    ProducerTable getProducers() {
+        return producers;
+    }
+
     WriteSampler getWriteSampler() {
         return writeSampler;
     }
@@ -102,6 +106,10 @@ final class RangeState {
             case null -> DONE;
             case Command.ApplyWrite(Write write, long elapsedMillis) -> applyWrite(write, elapsedMillis);
             case Command.Split(long atId) -> split(atId);
+            case Command.AdvanceClock(long elapsedMillis) -> {
+                producers.advanceClock(elapsedMillis);
+                yield DONE;
+            }
             case Command.CompareDigests() -> new Result.DigestDue(store.getVersion());
         };
     }

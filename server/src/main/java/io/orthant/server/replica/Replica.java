@@ -274,6 +274,10 @@ final class Replica implements LocalReplica {
         if (persistence.isDurable()) {
             raft.tick();
         }
+        Leadership current = updateLeadership();
+        if (current != null) {
+            current.proposer().proposeClockAdvanceIfDue();
+        }
         if (isDiskStalled) {
             getDescriptor().configuration().members().forEach(member -> transferLeadership(member.nodeId()));
         }

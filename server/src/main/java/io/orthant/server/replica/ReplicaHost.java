@@ -55,6 +55,9 @@ public final class ReplicaHost implements LocalReplicas {
     /** Far above the fsync of a busy disk, and within the 2 s for which writes may stall. */
     private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Covers the transfer of a large node's ranges. A later loss is another accident, which nobody has accepted. */
+    private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * TICKS_PER_SECOND;
+
     private final Environment environment;
     private final Transport transport;
     private final boolean acceptsDataLoss;
@@ -73,7 +76,7 @@ public final class ReplicaHost implements LocalReplicas {
     private boolean isStarted;
     private long tickCount;
 
-    /** @param acceptsDataLoss lets a range that lost two replicas continue from the newest log that is left */
+    /** @param acceptsDataLoss for 15 minutes, lets a range that lost two replicas continue from the newest log that is left */
     public ReplicaHost(Environment environment, Transport transport, boolean acceptsDataLoss) {
         this.environment = environment;
         this.transport = transport;
@@ -412,7 +415,7 @@ public final class ReplicaHost implements LocalReplicas {
     private void tick() {
         boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
         for (Replica replica : replicas.values()) {
-            if (acceptsDataLoss) {
+            if (acceptsDataLoss && tickCount < DATA_LOSS_TICKS) {
                 replica.getRaft().acceptStateLoss();
             }
             replica.tick(isDiskStalled);

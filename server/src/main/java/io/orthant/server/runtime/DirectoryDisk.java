@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +58,7 @@ public final class DirectoryDisk implements Disk, Closeable {
      * bytes in the page cache, which its successor would otherwise read and take as durable.
      */
     public static DirectoryDisk open(Path path) throws IOException {
-        createDirectory(path.toAbsolutePath());
+        PrivateFiles.createMissingDirectory(path);
         Path directory = path.toRealPath();
         if (!OPEN_DIRECTORIES.add(directory)) {
             throw new IOException("data directory " + directory + " is in use by this process");
@@ -72,10 +71,10 @@ public final class DirectoryDisk implements Disk, Closeable {
             }
             for (String name : disk.listFiles("")) {
                 if (Files.isRegularFile(directory.resolve(name))) {
-                    syncPath(directory.resolve(name));
+                    PrivateFiles.syncPath(directory.resolve(name));
                 }
             }
-            syncPath(directory);
+            PrivateFiles.syncPath(directory);
             return disk;
         } catch (IOException e) {
             if (disk != null) {
@@ -138,7 +137,7 @@ public final class DirectoryDisk implements Disk, Closeable {
     public void renameFile(String name, String newName) throws IOException {
         Files.move(resolveName(name), resolveName(newName), StandardCopyOption.ATOMIC_MOVE);
         mappings.recordRename(name, newName);
-        syncPath(directory);
+        PrivateFiles.syncPath(directory);
     }
 
     @Override
@@ -183,23 +182,6 @@ public final class DirectoryDisk implements Disk, Closeable {
         return directory.resolve(name);
     }
 
-    /** Creates missing directories durably, readable only by their owner. */
-    private static void createDirectory(Path directory) throws IOException {
-        Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectory(parent);
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            syncPath(parent);
-        }
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
-        }
-    }
-
     private final class SequentialFile implements OutputFile {
         private final FileChannel channel;
         private final boolean isPreallocated;
@@ -211,7 +193,7 @@ public final class DirectoryDisk implements Disk, Closeable {
         SequentialFile(String name, boolean isPreallocated) throws IOException {
             // Truncating instead would make an existing mapping fault.
             deleteFile(name);
-            channel = FileChannel.open(resolveName(name), CREATE_NEW, WRITE);
+            channel = PrivateFiles.openFile(resolveName(name), CREATE_NEW, WRITE);
             this.isPreallocated = isPreallocated;
         }
 
@@ -239,7 +221,7 @@ public final class DirectoryDisk implements Disk, Closeable {
         public void sync() throws IOException {
             syncData();
             if (!isNameSynced) {
-                syncPath(directory);
+                PrivateFiles.syncPath(directory);
                 isNameSynced = true;
             }
         }

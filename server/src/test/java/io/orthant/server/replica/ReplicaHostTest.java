@@ -35,7 +35,9 @@ class ReplicaHostTest {
     private final Simulation simulation = new Simulation(7, CODEC);
     private final Map<String, SimulatedMachine> machines = new TreeMap<>();
     private final Map<String, ReplicaHost> hosts = new TreeMap<>();
+    private final Map<String, SimulatedProcess> processes = new TreeMap<>();
     private long sequence;
+    private boolean acceptsDataLoss;
 
     @BeforeEach
     void foundCluster() {
@@ -157,10 +159,78 @@ class ReplicaHostTest {
         awaitCount(0, 10, "n1", "n2", "n3");
     }
 
+    @Test
+    void dataLossIsAcceptedOnlyShortlyAfterTheStart() {
+        addUsers(0, 10);
+        List.of("n1", "n2", "n3").forEach(this::stopNode);
+        acceptsDataLoss = true;
+        for (String nodeId : List.of("n2", "n3")) {
+            machines.get(nodeId).getDisk().deleteAllFiles();
+            startNode(nodeId);
+        }
+        simulation.runFor(Duration.ofMinutes(16));
+        startNode("n1");
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(hosts.get("n1").findReplica(0).getLeaderNodeId()).isNull();
+
+        for (String nodeId : List.of("n2", "n3")) {
+            stopNode(nodeId);
+            startNode(nodeId);
+        }
+        awaitCount(0, 10, "n1", "n2", "n3");
+    }
+
+    @Test
+    void refusesNewProducersAtTheMemoryLimitUntilOldOnesExpire() {
+        changeMembers(0, "n1");
+        List.of("n2", "n3", "n4").forEach(this::stopNode);
+        Operation operation =
+                createWrite(IdInterval.ALL, 1, UpdateBatch.Kind.ADD, 1).operation();
+        String longId = "p".repeat(9 << 20);
+        assertThat(propose(0, new Write(IdInterval.ALL, longId, 1, operation))).isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        Write newWrite = new Write(IdInterval.ALL, "new", 1, operation);
+        assertThat(simulation.awaitResult(startProposal("n1", newWrite))).isEqualTo(Outcome.BUSY);
+        assertThat(propose(0, new Write(IdInterval.ALL, longId, 2, operation))).isEqualTo(Outcome.DONE);
+
+        // One tick covers the whole pause.
+        SimulatedProcess process = processes.get("n1");
+        process.pause();
+        simulation.runFor(Duration.ofHours(26));
+        process.resume();
+        assertThat(propose(0, newWrite)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void rangeHasOneUnappliedSaveAtATime() {
+        addUsers(0, 10);
+        Operation save = new Operation.SaveTag("b", "a");
+        CompletableFuture<Outcome> first = startProposal("n1", new Write(IdInterval.ALL, "first", 1, save));
+        Write second = new Write(IdInterval.ALL, "second", 1, save);
+        assertThat(startProposal("n1", second)).isCompletedWithValue(Outcome.BUSY);
+        assertThat(simulation.awaitResult(first)).isEqualTo(Outcome.DONE);
+        assertThat(propose(0, second)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void unsavedEntriesOfALargeHeapFitOneLogBatch() {
+        MemoryBudget memory = new MemoryBudget(64L << 30);
+        memory.setUsedBytes((1 << 30) + 1);
+        assertThat(memory.tryReserve(1)).isFalse();
+    }
+
+    private CompletableFuture<Outcome> startProposal(String nodeId, Write write) {
+        CompletableFuture<Outcome> result = new CompletableFuture<>();
+        hosts.get(nodeId).findReplica(0).proposeWrite(write, (outcome, _) -> result.complete(outcome));
+        return result;
+    }
+
     private void startNode(String nodeId) {
         SimulatedProcess process = machines.get(nodeId).startProcess(512 << 10, new SimpleMeterRegistry());
-        ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), false);
+        ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), acceptsDataLoss);
         hosts.put(nodeId, host);
+        processes.put(nodeId, process);
         host.start();
     }
 

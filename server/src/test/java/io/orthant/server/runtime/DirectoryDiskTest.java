@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,5 +64,15 @@ class DirectoryDiskTest {
         try (DirectoryDisk disk = DirectoryDisk.open(directory.resolve("data"))) {
             assertThatThrownBy(() -> disk.createFile("../outside")).hasMessageContaining("invalid file name");
         }
+    }
+
+    @Test
+    void filesArePrivateInADirectoryThatIsNot(@TempDir Path sharedDirectory) throws IOException {
+        Files.setPosixFilePermissions(sharedDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+        try (DirectoryDisk disk = DirectoryDisk.open(sharedDirectory)) {
+            disk.replaceFile("file", new byte[1]);
+        }
+        assertThat(Files.getPosixFilePermissions(sharedDirectory.resolve("file")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 }
