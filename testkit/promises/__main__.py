@@ -1,0 +1,92 @@
+"""Checks Orthant's documented promises from outside. Exits with 1 on a violation; see docs/fault-testing.md."""
+
+import argparse
+import secrets
+import sys
+import time
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+from checker import check_history
+from cluster import Cluster
+from faults import FaultInjector
+from history import CELLS, Comparison, Fault
+from transport import send_request
+from workload import Workload
+from writers import Session
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 testkit/promises", description=__doc__)
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("--base-port", type=int, help="start a local cluster on 3 ports per node, and inject faults")
+    target.add_argument("--url", help="comma-separated URLs of a disposable cluster without TLS; injects no faults")
+    parser.add_argument("--work-dir", type=Path, required=True, help="a new directory for logs and history.jsonl")
+    parser.add_argument("--duration", type=float, default=180, help="seconds of load (default: %(default)s)")
+    parser.add_argument("--nodes", type=int, default=5, help="at least 3 (default: %(default)s)")
+    parser.add_argument("--faults", type=lambda text: text.split(","), help="comma-separated names (default: all)")
+    parser.add_argument("--tmpfs", action="store_true", help="mount a tmpfs per node, for full_disk; needs root")
+    parser.add_argument("--program", type=Path, default=Path(__file__).resolve().parents[2] / "bin" / "orthant")
+    return parser.parse_args()
+
+
+def run_workload(arguments: argparse.Namespace, session: Session, cluster: Cluster | None) -> list[int]:
+    """Returns the first ID of each range at the end."""
+    workload = Workload(session)
+    workload.start_clients()
+    print("clients started", flush=True)
+    try:
+        if cluster:
+            FaultInjector(cluster, workload).inject_faults(arguments.duration, arguments.faults)
+        else:
+            time.sleep(arguments.duration)
+        workload.stop_clients()
+        workload.read_final_state()
+    except TimeoutError as error:
+        session.history.events.append(Comparison("recovery", str(error), time.monotonic(), "timeout", "recovered"))
+        workload.stop_clients()
+    # The controller's listing may lag, so the bounds of all nodes are combined.
+    listings = (send_request(url, "/v1/ranges") for url in session.urls)
+    ranges = [entry for listing in listings if listing.status == 200 for entry in listing.parse_json()["ranges"]]
+    return sorted({entry["from_id"] for entry in ranges}) or CELLS
+
+
+def print_report(session: Session, range_bounds: list[int]) -> bool:
+    """Returns whether all promises held."""
+    history = session.history
+    check_counts, violations = check_history(history.events, range_bounds)
+    for operation in sorted({operation for operation, _ in history.status_counts}):
+        statuses = {status: count for (name, status), count in history.status_counts.items() if name == operation}
+        print(f"{operation:20} responses by status: {dict(sorted(statuses.items()))}")
+    print("faults:", dict(Counter(event.name for event in history.events if isinstance(event, Fault))))
+    print("checks:", dict(check_counts))
+    for violation in violations[:40]:
+        print("VIOLATION", violation)
+    print(f"{len(range_bounds)} ranges, {check_counts.total()} checks, {len(violations)} violations")
+    return not violations
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    arguments.work_dir.mkdir(parents=True)
+    # The proxies share the interpreter with the clients; the default of 5 ms would delay every message between nodes.
+    sys.setswitchinterval(0.0005)
+    with ExitStack() as cleanup:
+        cluster = None
+        if arguments.url:
+            urls = arguments.url.split(",")
+        else:
+            work_directory = arguments.work_dir.resolve()
+            cluster = Cluster(arguments.program, work_directory, arguments.nodes, arguments.base_port, arguments.tmpfs)
+            cleanup.callback(cluster.stop_nodes)
+            cluster.start_nodes()
+            urls = [node.url for node in cluster.nodes]
+        session = Session(urls, f"check-{secrets.token_hex(3)}/")
+        cleanup.callback(session.history.write_file, arguments.work_dir / "history.jsonl")
+        range_bounds = run_workload(arguments, session, cluster)
+    return 0 if print_report(session, range_bounds) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

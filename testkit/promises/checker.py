@@ -1,0 +1,97 @@
+"""Checks a history against the promises of docs/guarantees.md."""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import accumulate
+
+from history import CELLS, SLOT_COUNT, Comparison, Event, Read, WriteAttempt
+
+
+class CellTimeline:
+    """The writes of one register in one cell, indexed by version. Version 0 is the empty initial state."""
+
+    def __init__(self, attempts: list[WriteAttempt], cell_index: int) -> None:
+        version_count = max((attempt.version for attempt in attempts), default=0) + 1
+        self.masks = [0] * version_count
+        # When the first attempt began that was not rejected, and when the first was reported durable.
+        self.start_times = [-math.inf] + [math.inf] * (version_count - 1)
+        self.durable_times = list(self.start_times)
+        # Without a producer, an attempt with an unknown outcome may apply at any later time.
+        self.unfenced_versions: set[int] = set()
+        for attempt in attempts:
+            version, outcome = attempt.version, attempt.outcomes[cell_index]
+            self.masks[version] = attempt.mask
+            if outcome != "rejected":
+                self.start_times[version] = min(self.start_times[version], attempt.start_time)
+            if outcome == "durable":
+                self.durable_times[version] = min(self.durable_times[version], attempt.end_time)
+            if outcome == "unknown" and not attempt.has_producer:
+                self.unfenced_versions.add(version)
+        self.start_suffix_minima = list(accumulate(reversed(self.start_times), min))[::-1]
+        self.durable_suffix_minima = list(accumulate(reversed(self.durable_times), min))[::-1]
+
+    def find_allowed_masks(self, read: Read) -> set[int]:
+        oldest = bisect_left(self.durable_suffix_minima, read.start_time) - 1
+        versions = {*range(oldest, bisect_left(self.start_suffix_minima, read.end_time)), *self.unfenced_versions}
+        return {self.masks[version] for version in versions if self.start_times[version] < read.end_time}
+
+    def find_ledger_errors(self, read: Read, ledger: int) -> Iterator[tuple[str, str]]:
+        for version in range(1, max(len(self.masks), ledger.bit_length())):
+            is_known = version < len(self.masks)
+            if ledger >> version & 1:
+                if not is_known or self.start_times[version] > read.end_time:
+                    yield "rejected writes", f"version {version} applied, but was rejected or not sent yet"
+            elif is_known and self.durable_times[version] < read.start_time:
+                yield "durability", f"acknowledged version {version} is missing"
+
+
+def check_read(read: Read, timelines: list[CellTimeline], range_bounds: list[int]) -> Iterator[tuple[str, str]]:
+    if read.ledger is not None:
+        yield from timelines[0].find_ledger_errors(read, int(read.ledger, 16))
+        return
+    allowed_masks = [timeline.find_allowed_masks(read) for timeline in timelines]
+    if read.masks is not None:
+        # Ranges never merge, so cells that share a range at the end have always shared one.
+        masks_by_range: dict[int, int] = {}
+        for cell, mask, allowed in zip(read.cells, read.masks, allowed_masks, strict=True):
+            if mask not in allowed:
+                yield "exactness", f"cell {cell} has mask {mask:08x}, expected one of {[f'{m:08x}' for m in allowed]}"
+            if masks_by_range.setdefault(bisect_right(range_bounds, cell), mask) != mask:
+                yield "one version per range", f"cell {cell} differs from the first cell of its range"
+    if read.slot_counts is not None:
+        for slot in range(SLOT_COUNT):
+            lowest = sum(min(mask >> slot & 1 for mask in allowed) for allowed in allowed_masks)
+            highest = sum(max(mask >> slot & 1 for mask in allowed) for allowed in allowed_masks)
+            if not lowest <= read.slot_counts[slot] <= highest:
+                yield "exactness", f"slot {slot} counts {read.slot_counts[slot]}, expected {lowest} to {highest}"
+                break
+
+
+def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter[str], list[str]]:
+    """Returns the number of checks by kind, and the violations. range_bounds holds each final range's from_id."""
+    attempts: dict[str, list[WriteAttempt]] = defaultdict(list)
+    for event in events:
+        if isinstance(event, WriteAttempt):
+            attempts[event.register].append(event)
+    timelines: dict[tuple[str, int], CellTimeline] = {}
+    check_counts: Counter[str] = Counter()
+    violations = []
+    for event in events:
+        if isinstance(event, Comparison):
+            check_counts[event.promise] += 1
+            if event.actual != event.expected:
+                values = f"got {event.actual!r:.300}, expected {event.expected!r:.300}"
+                violations.append(f"{event.promise} at {event.end_time:.3f}: {event.description}: {values}")
+        elif isinstance(event, Read):
+            check_counts["register reads" if event.ledger is None else "ledger reads"] += 1
+            for cell in event.cells:
+                if (event.register, cell) not in timelines:
+                    timelines[event.register, cell] = CellTimeline(attempts[event.register], CELLS.index(cell))
+            read_timelines = [timelines[event.register, cell] for cell in event.cells]
+            for promise, detail in check_read(event, read_timelines, range_bounds):
+                source = f"{event.endpoint} of {event.register} through {event.url}"
+                violations.append(f"{promise} at {event.end_time:.3f}: {source}: {detail}")
+                break
+    return check_counts, violations

@@ -1,0 +1,91 @@
+"""A local cluster of `orthant server` processes."""
+
+import os
+import re
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from proxy import Network
+from transport import send_request, send_until_success, wait_until
+
+HEAP_MIB = 384
+# Nodes refuse bulk writes when less than the heap size is free.
+TMPFS_MIB = 1024
+
+
+@dataclass
+class Node:
+    node_id: str
+    url: str
+    volume: Path
+    command: list[str]
+    process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def data_directory(self) -> Path:
+        return self.volume / "data"
+
+    def start_process(self) -> None:
+        environment = {**os.environ, "ORTHANT_SERVER_JAVA_OPTS": f"-Xmx{HEAP_MIB}m -XX:ActiveProcessorCount=2"}
+        with self.volume.with_suffix(".log").open("ab") as log:
+            self.process = subprocess.Popen(self.command, env=environment, stdout=log, stderr=log)
+
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def send_signal(self, number: int) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+    def kill_process(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+    def is_recovered(self) -> bool:
+        metrics = send_request(self.url, "/metrics").body.decode()
+        has_caught_up = re.search(r"^orthant_replicas_recovering\S* 0(\.0)?$", metrics, re.MULTILINE)
+        return bool(has_caught_up) and send_request(self.url, "/readyz").status == 200
+
+
+class Cluster:
+    def __init__(self, program: Path, work_directory: Path, node_count: int, base_port: int, uses_tmpfs: bool) -> None:
+        self.uses_tmpfs = uses_tmpfs
+        self.network = Network(lambda: {node.node_id: node.process.pid for node in self.nodes if node.process})
+        self.nodes: list[Node] = []
+        seeds = ",".join(f"127.0.0.1:{base_port + 3 * index + 2}" for index in range(3))
+        for index in range(node_count):
+            node_id, http_port = f"n{index + 1}", base_port + 3 * index
+            node = Node(node_id, f"http://127.0.0.1:{http_port}", work_directory / node_id, [str(program), "server"])
+            node.command += ["--node-id", node_id, "--data-dir", str(node.data_directory), "--seeds", seeds]
+            for offset, option in enumerate(("--http", "--listen", "--advertise")):
+                node.command += [option, f"127.0.0.1:{http_port + offset}"]
+            self.network.start_proxy(node_id, http_port + 2, http_port + 1)
+            self.nodes.append(node)
+
+    def start_nodes(self) -> None:
+        for node in self.nodes:
+            node.volume.mkdir()
+            if self.uses_tmpfs:
+                subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={TMPFS_MIB}m", "tmpfs", node.volume], check=True)
+            node.start_process()
+        send_until_success(self.nodes[0].url, "/v1/admin/init", {"node_count": len(self.nodes)}, 180)
+        self.wait_for_recovery()
+
+    def stop_nodes(self) -> None:
+        for node in self.nodes:
+            node.kill_process()
+            if node.volume.is_mount():
+                subprocess.run(["umount", node.volume], check=True)
+
+    def wait_for_recovery(self) -> None:
+        def are_ranges_replicated() -> bool:
+            response = send_request(self.nodes[0].url, "/v1/ranges")
+            ranges = response.parse_json()["ranges"] if response.status == 200 else []
+            return bool(ranges) and all(len(entry["in_sync_replicas"]) >= 3 for entry in ranges)
+
+        for node in self.nodes:
+            wait_until(node.is_recovered, 90, f"node {node.node_id} to be ready without recovering replicas")
+        wait_until(are_ranges_replicated, 90, "three in-sync replicas of every range")

@@ -1,0 +1,163 @@
+"""Faults of a local cluster. Each one ends before its method returns."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from cluster import Cluster, Node
+from history import Comparison, Fault
+from transport import send_request, send_until_success
+from workload import Workload
+
+# Longer than an election, and than the 3 s after which a node is reported down.
+FAULT_SECONDS = 4
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, workload: Workload) -> None:
+        self.cluster = cluster
+        self.workload = workload
+        self.history = workload.session.history
+        # Each takes the nodes in random order.
+        self.faults: dict[str, Callable[[list[Node]], None]] = {
+            "kill": lambda nodes: self.restart_nodes(nodes[:1]),
+            "kill_all": self.restart_nodes,
+            "pause": self.pause_node,
+            "partition": lambda nodes: self.cut_links((nodes[:2], nodes[2:]), (nodes[2:], nodes[:2])),
+            "cut_outgoing": lambda nodes: self.cut_links((nodes[:1], nodes[1:])),
+            "cut_incoming": lambda nodes: self.cut_links((nodes[1:], nodes[:1])),
+            "empty_disk": self.erase_disk,
+            "old_disk": self.restore_old_disk,
+            "lost_majority": self.probe_lost_majority,
+        }
+        if cluster.uses_tmpfs:
+            self.faults["full_disk"] = self.fill_disk
+
+    def inject_faults(self, duration_seconds: float, names: list[str] | None) -> None:
+        deadline = time.monotonic() + duration_seconds
+        pending: list[str] = []
+        while time.monotonic() < deadline:
+            names = names or list(self.faults)
+            pending = pending or random.sample(names, len(names))
+            name, nodes = pending.pop(), random.sample(self.cluster.nodes, len(self.cluster.nodes))
+            fault = Fault(name, [node.node_id for node in nodes], time.monotonic())
+            print(time.strftime("%T"), fault, flush=True)
+            self.history.events.append(fault)
+            self.faults[name](nodes)
+            for node in nodes:
+                if not node.is_running():
+                    description = f"node {node.node_id} after {name}"
+                    self.history.events.append(Comparison("errors", description, time.monotonic(), "exited", "running"))
+                    node.start_process()
+            self.cluster.wait_for_recovery()
+            time.sleep(1)
+
+    def restart_nodes(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        time.sleep(random.uniform(0, FAULT_SECONDS))
+        for node in nodes:
+            node.kill_process()
+            node.start_process()
+
+    def pause_node(self, nodes: list[Node]) -> None:
+        nodes[0].send_signal(signal.SIGSTOP)
+        time.sleep(FAULT_SECONDS)
+        nodes[0].send_signal(signal.SIGCONT)
+
+    def cut_links(self, *directions: tuple[list[Node], list[Node]]) -> None:
+        self.cluster.network.cuts = {
+            (sender.node_id, receiver.node_id)
+            for senders, receivers in directions
+            for sender in senders
+            for receiver in receivers
+        }
+        time.sleep(FAULT_SECONDS)
+        self.cluster.network.cuts = set()
+
+    def lose_writes(self, nodes: list[Node], change_disk: Callable[[], object]) -> None:
+        """Node 1 misses writes that node 0 then forgets, while node 2, which may hold the only copy, is paused."""
+        nodes[1].send_signal(signal.SIGSTOP)
+        time.sleep(FAULT_SECONDS / 2)
+        nodes[0].kill_process()
+        nodes[2].send_signal(signal.SIGSTOP)
+        shutil.rmtree(nodes[0].data_directory)
+        change_disk()
+        nodes[0].start_process()
+        nodes[1].send_signal(signal.SIGCONT)
+        time.sleep(2 * FAULT_SECONDS)
+        nodes[2].send_signal(signal.SIGCONT)
+
+    def erase_disk(self, nodes: list[Node]) -> None:
+        self.lose_writes(nodes, nodes[0].data_directory.mkdir)
+
+    def restore_old_disk(self, nodes: list[Node]) -> None:
+        copy = nodes[0].volume.with_suffix(".old")
+        nodes[0].send_signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        shutil.copytree(nodes[0].data_directory, copy)
+        nodes[0].send_signal(signal.SIGCONT)
+        time.sleep(FAULT_SECONDS)
+        self.lose_writes(nodes, lambda: shutil.move(copy, nodes[0].data_directory))
+
+    def fill_disk(self, nodes: list[Node]) -> None:
+        filler = nodes[0].volume / "filler"
+        deadline = time.monotonic() + 3 * FAULT_SECONDS
+        with filler.open("wb", buffering=0) as file:
+            while time.monotonic() < deadline:
+                try:
+                    file.write(bytes(1 << 20))
+                except OSError:
+                    time.sleep(0.01)
+        filler.unlink()
+        # A node stops when it cannot write its log, which may take a moment.
+        time.sleep(1)
+        if not nodes[0].is_running():
+            nodes[0].start_process()
+
+    def probe_lost_majority(self, nodes: list[Node]) -> None:
+        """Kills two nodes, then counts and writes in every range through every other node."""
+
+        def list_ranges() -> list[dict[str, Any]]:
+            return list(send_until_success(nodes[2].url, "/v1/ranges").parse_json()["ranges"])
+
+        with self.workload.placement_lock:
+            time.sleep(FAULT_SECONDS / 2)
+            self.cluster.wait_for_recovery()
+            ranges = list_ranges()
+            for node in nodes[:2]:
+                node.kill_process()
+            time.sleep(FAULT_SECONDS)
+            # An automatic move or split may have changed a range in the meantime.
+            layout = [(entry["from_id"], entry["to_id"], set(entry["replicas"])) for entry in list_ranges()]
+            killed_ids = {node.node_id for node in nodes[:2]}
+            with ThreadPoolExecutor(16) as executor:
+                probes = [
+                    executor.submit(self.probe_range, node.url, entry, not killed_ids <= set(entry["replicas"]))
+                    for entry in ranges
+                    if (entry["from_id"], entry["to_id"], set(entry["replicas"])) in layout
+                    if len(entry["replicas"]) == 3 and not entry["learners"]
+                    for node in nodes[2:]
+                ]
+            for probe in probes:
+                probe.result()
+            for node in nodes[:2]:
+                node.start_process()
+
+    def probe_range(self, url: str, entry: dict[str, Any], has_majority: bool) -> None:
+        prefix = self.workload.session.prefix
+        update = {"op": "add", "tag": prefix + "probe", "user_ids": [entry["from_id"] + 127]}
+        requests: dict[str, dict[str, object]] = {
+            "/v1/count": {"expression": prefix + "slot:0", "from_id": entry["from_id"], "to_id": entry["to_id"]},
+            "/v1/updates": {"updates": [update]},
+        }
+        for path, body in requests.items():
+            response = send_request(url, path, {**body, "timeout_ms": 5000 if has_majority else 500})
+            description = f"{path} in range {entry['range_id']} on {entry['replicas']}"
+            self.history.record_comparison(
+                "isolation of failures", description, response, response.status, 200 if has_majority else 503
+            )

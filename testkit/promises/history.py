@@ -1,0 +1,134 @@
+"""The data model of the check, and the record of what clients sent and received.
+
+A register is a tag with one writer. Each write replaces the register's 32 slots (user IDs) in every cell (chunk) by
+a mask that encodes the write's version. A chunk never spans ranges, so any read of a cell must return one whole mask.
+"""
+
+import dataclasses
+import json
+import threading
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+from roaring import CHUNK_SIZE
+from transport import TRANSPORT_ERROR, Response
+
+DENSE_CHUNK_COUNT = 128
+# The first ID of each cell. The last ones lie at the limits of 32-bit integers, of doubles and of user IDs.
+CELLS = [index * CHUNK_SIZE for index in range(0, DENSE_CHUNK_COUNT, 8)] + [2**32, 2**53, 2**63 - CHUNK_SIZE]
+SLOT_COUNT = 32
+# Deleting a user affects every tag, so the register that deletes has slots of its own.
+DELETED_SLOT_OFFSET = 64
+# The ledger is a tag to which each write of one register appends the ID cell + LEDGER_OFFSET + version.
+LEDGER_OFFSET = 128
+MAX_VERSION = CHUNK_SIZE - LEDGER_OFFSET - 2
+FAULT_STATUSES = (TRANSPORT_ERROR, 429, 503, 504)
+
+Outcome = Literal["durable", "rejected", "unknown"]
+
+
+def encode_version(version: int) -> int:
+    """Returns the version beside its complement: exactly 16 bits are set in every mask."""
+    return version | (version ^ 0xFFFF) << 16
+
+
+@dataclass(frozen=True)
+class WriteAttempt:
+    register: str
+    version: int
+    mask: int
+    has_producer: bool
+    url: str
+    start_time: float
+    end_time: float
+    outcomes: list[Outcome]
+
+
+@dataclass(frozen=True)
+class Read:
+    """Holds a mask per cell, or the number of cells that have each slot, or a ledger's versions as a hex bitset."""
+
+    register: str
+    endpoint: str
+    url: str
+    start_time: float
+    end_time: float
+    cells: list[int]
+    masks: list[int] | None = None
+    slot_counts: list[int] | None = None
+    ledger: str | None = None
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """A response whose expected value does not depend on timing."""
+
+    promise: str
+    description: str
+    end_time: float
+    actual: object
+    expected: object
+
+
+@dataclass(frozen=True)
+class Failure:
+    operation: str
+    start_time: float
+    end_time: float
+    response: str
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str
+    node_ids: list[str]
+    start_time: float
+
+
+Event = WriteAttempt | Read | Comparison | Failure | Fault
+
+
+@dataclass
+class History:
+    events: list[Event] = field(default_factory=list)
+    status_counts: Counter[tuple[str, int]] = field(default_factory=Counter)
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def record_response(self, operation: str, response: Response, other_statuses: tuple[int, ...] = ()) -> bool:
+        """Returns whether the request succeeded. An error that no fault explains is a violation."""
+        with self.lock:
+            self.status_counts[operation, response.status] += 1
+        if response.status != 200:
+            self.events.append(Failure(operation, response.start_time, response.end_time, response.describe()))
+            if response.status not in FAULT_STATUSES + other_statuses:
+                self.record_comparison("errors", operation, response, response.status, 200)
+        return response.status == 200
+
+    def record_comparison(
+        self, promise: str, description: str, response: Response, actual: object, expected: object
+    ) -> None:
+        source = response.url if actual == expected else response.describe()
+        self.events.append(Comparison(promise, f"{description}: {source}", response.end_time, actual, expected))
+
+    def write_file(self, path: Path) -> None:
+        with path.open("w") as file:
+            for event in self.events:
+                print(json.dumps({"type": type(event).__name__, **dataclasses.asdict(event)}), file=file)
+
+
+def classify_outcomes(response: Response) -> list[Outcome]:
+    """Returns what a write's response claims for each cell."""
+    if response.status in (200, 429):
+        return ["durable" if response.status == 200 else "rejected"] * len(CELLS)
+    if response.status not in (503, 504) or not (failed_ranges := response.parse_json().get("failed_ranges")):
+        return ["unknown"] * len(CELLS)
+
+    def find_outcome(cell: int) -> Outcome:
+        for failed in failed_ranges:
+            if failed["from_id"] <= cell and (failed.get("to_id") is None or cell < failed["to_id"]):
+                return "rejected" if failed["outcome"] == "rejected" else "unknown"
+        return "durable"
+
+    return [find_outcome(cell) for cell in CELLS]

@@ -1,0 +1,57 @@
+"""A TCP proxy in front of each node's peer port, which can stall the bytes from one node to another."""
+
+import contextlib
+import os
+import socket
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+
+class Network:
+    def __init__(self, get_process_ids: Callable[[], dict[str, int]]) -> None:
+        self.get_process_ids = get_process_ids
+        # Pairs of sender and receiver.
+        self.cuts: set[tuple[str, str]] = set()
+
+    def start_proxy(self, node_id: str, proxy_port: int, target_port: int) -> None:
+        listener = socket.create_server(("127.0.0.1", proxy_port))
+
+        def accept_connections() -> None:
+            while True:
+                arguments = listener.accept()[0], node_id, target_port
+                threading.Thread(target=self.serve_connection, args=arguments, daemon=True).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+
+    def find_source_node(self, client: socket.socket) -> str:
+        """Returns the node whose process owns the other end of the connection."""
+        ports = [f"{address[1]:04X}" for address in (client.getpeername(), client.getsockname())]
+        rows = (line.split() for name in ("tcp", "tcp6") for line in Path("/proc/net", name).read_text().splitlines())
+        links = {f"socket:[{row[9]}]" for row in rows if [row[1][-4:], row[2][-4:]] == ports}
+        for node_id, process_id in self.get_process_ids().items():
+            with contextlib.suppress(OSError):
+                for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if os.readlink(descriptor) in links:
+                            return node_id
+        raise ConnectionError(f"no node owns the connection between the hexadecimal ports {ports}")
+
+    def serve_connection(self, client: socket.socket, node_id: str, target_port: int) -> None:
+        with contextlib.suppress(OSError), client, socket.create_connection(("127.0.0.1", target_port)) as server:
+            source = self.find_source_node(client)
+            reverse = threading.Thread(target=self.copy_bytes, args=(server, client, (node_id, source)), daemon=True)
+            reverse.start()
+            self.copy_bytes(client, server, (source, node_id))
+            reverse.join()
+
+    def copy_bytes(self, sender: socket.socket, receiver: socket.socket, direction: tuple[str, str]) -> None:
+        with contextlib.suppress(OSError):
+            receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while content := sender.recv(1 << 18):
+                while direction in self.cuts:
+                    time.sleep(0.02)
+                receiver.sendall(content)
+        with contextlib.suppress(OSError):
+            receiver.shutdown(socket.SHUT_RDWR)

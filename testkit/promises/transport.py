@@ -1,0 +1,68 @@
+"""Plain HTTP without retries, redirects or hedging, so that each response is one node's own."""
+
+import http.client
+import json
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+from urllib.parse import urlsplit
+
+TRANSPORT_ERROR = 0
+# Longer than any timeout_ms that the check sends, and than any pause of a node.
+SOCKET_TIMEOUT_SECONDS = 20
+
+_thread_state = threading.local()
+
+
+@dataclass(frozen=True)
+class Response:
+    url: str
+    start_time: float
+    end_time: float
+    status: int
+    body: bytes
+    headers: dict[str, str] = field(default_factory=dict)
+
+    def parse_json(self) -> Any:
+        return json.loads(self.body)
+
+    def describe(self) -> str:
+        return f"{self.url} returned {self.status} {self.body[:300].decode(errors='replace')}"
+
+
+def send_request(url: str, path: str, body: object = None, method: str | None = None) -> Response:
+    """Sends bytes as they are and any other body as JSON. A transport failure has the status TRANSPORT_ERROR."""
+    connections: dict[str, http.client.HTTPConnection] = vars(_thread_state).setdefault("connections", {})
+    if url not in connections:
+        connections[url] = http.client.HTTPConnection(urlsplit(url).netloc, timeout=SOCKET_TIMEOUT_SECONDS)
+    connection = connections[url]
+    content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+    start_time = time.monotonic()
+    try:
+        connection.request(method or ("GET" if body is None else "POST"), path, content)
+        response = connection.getresponse()
+        response_body = response.read()
+    except (OSError, http.client.HTTPException) as error:
+        connection.close()
+        return Response(url, start_time, time.monotonic(), TRANSPORT_ERROR, repr(error).encode())
+    headers = {name.lower(): value for name, value in response.getheaders()}
+    return Response(url, start_time, time.monotonic(), response.status, response_body, headers)
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float, description: str) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_seconds} s for {description}")
+        time.sleep(0.2)
+
+
+def send_until_success(url: str, path: str, body: object = None, timeout_seconds: float = 60) -> Response:
+    deadline = time.monotonic() + timeout_seconds
+    while (response := send_request(url, path, body)).status != 200:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{path} failed for {timeout_seconds} s: {response.describe()}")
+        time.sleep(0.2)
+    return response
