@@ -21,3 +21,8 @@ sequences let a repeated restore skip what is done.
 Range bounds differ between the clusters, so digests per range cannot be compared. The manifest holds sums instead: known
 users, pairs, and each tag's count times a hash of its name. These detect a missing or doubled file, batch or tag. They would not
 detect an ID changed into another; the files' SHA-256 covers that up to the point where the write path takes over.
+
+## Speed
+
+One run on a shared 32-core machine with a local disk, 851 million pairs in 17 ranges: nine nodes wrote 1.37 GB, 1.6 bytes
+per pair, in 3.1 s, and five nodes verified, restored and checked it in 11.2 s.

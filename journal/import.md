@@ -59,3 +59,17 @@ saw that only after the entries were applied. A bulk request is now charged 128 
 
 A replace of 360 million dense IDs in an empty cluster was refused on that heap, because one range would have received a
 49 MB entry. The importer now splits a range whose share is too large.
+
+## On a cluster
+
+`IngestBenchmark`, nine nodes with 2 GiB heaps on one 32-core machine that other work shared, counts checked. Million pairs/s:
+
+| Users, load average | First load of bundles | Roaring files, 8 at a time | One CSV stream of 10 million rows |
+|---|---|---|---|
+| 2^26, 16 rising to 55 | 85 (3.4 billion pairs, 40 s, 67 ranges) | 66, 59, 57 | 2.3, 1.9, 1.8 |
+| 2^24, about 50 | 65 and 83 | 63, 92, 78 | 2.7, 3.0, 2.5 |
+| 2^24, about 95, with the change below | 48 | 24, 42, 50 | 2.1, 2.0, 2.4 |
+
+A single CSV stream misses the target of 3 million rows/s here, although six nodes at a load average of 19 took the same file
+repeatedly at 3.7 to 5.5 million rows/s. A group of rows encodes to just over one batch, so every second batch in the window of
+four is small. Merging the two was tried in the last run, where the load hid any effect, and was not kept.

@@ -25,3 +25,9 @@ since a recreated topic restarts its offsets. The cost is that rewinding a group
   which ignored send errors on a new topic. It now keeps one request in flight and fails on any error.
 - A backlog of 500,000 records was meant to hide latency. It made 17 collections of 55 to 207 ms in a run of 6 million
   records, so it is now 160,000.
+
+## Speed
+
+One process with its start-up, 8 partitions, 10 million records of one pair, nine nodes with 2^24 users on a shared 32-core
+machine: 470,000, 400,000 and 550,000 updates/s at a load average of 50. With requests encoded off the consumer's thread, the
+flat delta on the nodes and a load average of 30: 590,000, 650,000 and 860,000. The three causes were not measured apart.

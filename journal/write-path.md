@@ -77,4 +77,4 @@ node, Java Flight Recorder on that node:
 | 5% | `bitmap.ids` on the event loop: cutting, checking and iterating batches |
 | 1.4% | the coordinator's state machine |
 
-The coordinator is not the limit; cache misses in the tag lookup of three replicas are.
+The coordinator is not the limit; cache misses in the tag lookup of three replicas were. This profile predates the flat delta.
