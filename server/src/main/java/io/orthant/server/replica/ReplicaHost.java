@@ -386,10 +386,16 @@ public final class ReplicaHost implements LocalReplicas {
         }
         peerNodeIds.remove(environment.nodeId());
         peerNodeIds.removeIf(getChannel()::verifyPeer);
-        if (!peerNodeIds.isEmpty() && attempt < PEER_CHECK_TICKS) {
-            environment.loop().schedule(TICK_NANOS, () -> checkPeers(attempt + 1));
-            return;
+        // Two followers never exchange a frame otherwise, so evidence could arrive at any later, worse moment.
+        if (!peerNodeIds.isEmpty()) {
+            environment.loop().schedule(TICK_NANOS, () -> checkPeers(Math.min(attempt + 1, PEER_CHECK_TICKS)));
         }
+        if (!isStarted && (peerNodeIds.isEmpty() || attempt == PEER_CHECK_TICKS)) {
+            startReplicas();
+        }
+    }
+
+    private void startReplicas() {
         isStarted = true;
         metrics = new ReplicaMetrics(environment.metrics());
         for (Replica replica : List.copyOf(replicas.values())) {

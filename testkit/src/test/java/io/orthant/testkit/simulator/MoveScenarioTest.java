@@ -188,6 +188,21 @@ class MoveScenarioTest {
     }
 
     @Test
+    void aRestartedFollowerAsksTheOtherFollowerForEvidenceOnceItIsReachable() {
+        scenario.simulation.getNetwork().cutLink("n2", "n3");
+        scenario.getNode("n2").getMachine().killProcess();
+        scenario.getNode("n2").start();
+        scenario.runForMillis(3000);
+        leader.pause();
+        int replyCount =
+                scenario.listMessagesTo("n2", ReplicaMessages.RaftFrame.class).size();
+        scenario.simulation.getNetwork().healLinks();
+        scenario.runForMillis(200);
+        assertThat(scenario.listMessagesTo("n2", ReplicaMessages.RaftFrame.class))
+                .hasSizeGreaterThan(replyCount);
+    }
+
+    @Test
     void aCountDoesNotWaitForAPausedLeader() {
         scenario.count(IdInterval.ALL);
         leader.pause();

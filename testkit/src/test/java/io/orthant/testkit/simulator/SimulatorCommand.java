@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
         showDefaultValues = true,
         description = "Runs simulator seeds.")
 public final class SimulatorCommand implements Callable<Integer> {
+    private static final int PROGRESS_INTERVAL = 5000;
+
     @Option(names = "--first-seed", description = "The first seed.")
     private long firstSeed = 1;
 
@@ -82,6 +84,9 @@ public final class SimulatorCommand implements Callable<Integer> {
             long seed = nextSeed.getAndIncrement();
             if (seed - firstSeed >= seedCount) {
                 return;
+            }
+            if (seed % PROGRESS_INTERVAL == 0) {
+                System.out.println("reached seed " + seed);
             }
             try {
                 new SeedRun(seed, statistics).run();
