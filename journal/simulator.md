@@ -1,0 +1,106 @@
+# The simulator, and what it found
+
+## Problem
+
+The read rules had a model, but it left out repeated splits, snapshots, pre-vote, leadership transfer and disk rollback, and
+it was not the product's code. Those combinations are too rare to hit on real processes.
+
+## Checking answers
+
+A general linearizability checker was rejected: the product allows a count to include a pending write and a later count to
+omit it, and a count is a sum over ranges that are read at different moments. Instead the workload is shaped so that the check
+is exact and cheap. Each producer is sequential and owns its users, so one producer's part of one chunk has a small set of
+possible states. A result must be a sum of one state per part. Saves that toggle members make a double application visible.
+
+| Step | CPU per seed, on a loaded machine |
+|---|---|
+| Enumerate all possible sums in a hash set | 197 ms; over half of the profile was that set |
+| Depth-first search from the result, with bounds per count | 80 ms |
+| Later, with more phases per seed | about 130 ms |
+
+The aim was 50 ms. The profile is now flat, with the codec at 25%.
+
+## Making faults hit
+
+- A random subset of the faults per seed, with faults aimed at the moment after an acknowledgement or a random message.
+- At first a node lost its state while all others were current. That hardly tests anything, since the others outvote it.
+  Now a third node lags beforehand and is then left alone with the victim. Together with network latencies of up to 40 ms,
+  this moved the first failing seed for `no-rollback-evidence` from 437 to 8 and for `no-term-check` from 322 to 60, and
+  it exposed the one real safety bug below. `no-copy-detection` and `vote-twice` had survived 600 seeds before.
+
+## Bugs in the product
+
+| Frequency | Effect | Cause | Fix |
+|---|---|---|---|
+| 1 in 4,000 | **Acknowledged writes overwritten** | A deposed leader was in contact with a rolled-back replica. A delayed response from before the rollback carried no recovery nonce, which the leader took for the end of the recovery, so it committed with that replica | Such a response is ignored until the recovery is confirmed |
+| 1 in 5,000 | Range without a quorum | A new replica reported the end of its recovery before that was durable, was promoted, lost power, and was a recovering voter | It reports after the fsync |
+| 1 in 5,000 | Follower never catches up | An overwritten log entry gave the new leader's replica ID to another node, which received all replies | Replies go to the sender |
+| 1 in 3,000 | The same | That fix itself: it forgot senders in the applied configuration, and an uncommitted entry had removed one | The applied configuration comes first |
+| 1 in 3,000 | Range without a quorum | After a clock jump, a late frame proved the same rollback twice, just as another node lost its disk | A detection clears all gaps |
+| 1 in over 50,000 | The same | A witness that was cut off during the victim's start first spoke to it seconds after the repair | A node keeps asking unreachable peers after its start |
+| 2 in 3,000 | Range stays at four voters | A pending split reserved the range, and the split waited for the repair that the reservation blocked | Such a range is not reserved |
+| 1 in 25,000 | `init` never ends | A node was killed after it had stored a directory without addresses, and then no longer asked its seeds | It joins until it knows an address |
+
+One weakness remains. A witness that shares no range with the victim can still report an already repaired rollback at any
+later time. The node's replicas then recover once more. That is safe, but if another replica of a range is being rebuilt at
+that moment, the range needs `--accept-data-loss`. Marking a gap as repaired would close this, and changes the log format.
+
+## Wrong alarms of the checks
+
+- A parent and its right half do overlap on one node, briefly after a restart, until the parent replays the split.
+- A write without a producer ID can overtake an abandoned write that had one. The model had ordered them.
+- A cluster under constant moves is never fully in sync at a polling instant.
+- A range that loses two of its four voters during a move has no majority, although two of the original three are up.
+
+## Planted bugs
+
+`testkit/plant-bugs` at commit 53c70ca. Seeds run in order from 1.
+
+| Patch | First failing seed | Caught by |
+|---|---|---|
+| `accept-before-fsync` | 1,963 | `ANSWER` |
+| `ack-at-commit` | 7 | `ANSWER` |
+| `attest-from-old-disk` | 4 | `ANSWER` |
+| `minority-read` | 1 | `ISOLATION` |
+| `no-bounds-check-at-apply` | 2 | `ANSWER` |
+| `no-checkpoint-fsync` | 2 | `LIVENESS` |
+| `no-commit-index-check` | 16 | `ANSWER` |
+| `no-copy-detection` | 251 | `ELECTION` |
+| `no-deduplication` | 8 | `ANSWER` |
+| `no-log-fsync` | 2 | `LIVENESS` |
+| `no-rollback-evidence` | 4 | `ELECTION` |
+| `no-snapshot-fsync` | 2 | `LIVENESS` |
+| `no-stale-sequence-check` | 2 | `ANSWER` |
+| `no-term-check` | 172 | `ANSWER` |
+| `no-tiling-gap-check` | 16 | `ANSWER` |
+| `no-tiling-overlap-check` | 101 | `ANSWER` |
+| `split-parent-attests` | 21 | `ANSWER` |
+| `unknown-reported-as-rejected` | 76 | `ANSWER` |
+| `vote-for-shorter-log` | 4 | a node stops |
+| `vote-from-old-disk` | 2 | `LIVENESS` |
+| `vote-twice` | 585 | `ELECTION` |
+
+One more patch was tried and is not kept: dropping the generation check from rule L survived 4,000 seeds. The likely reason
+is that a leader waits for every configuration change that it has committed before it evaluates, so the term check already
+covers the rest. That is an argument, not a proof, and the check stays in the product.
+
+## Traffic of large clusters
+
+`testkit/simulate --scale N`: 400 million IDs, 1,000 counts/s or 100 updates/s of 5,000 scattered pairs, entering at random
+nodes. Figures are messages sent plus received per second, for the median and the busiest node. Computation is free here, so
+the batching that load causes on real machines is missing, and the figures under load are upper bounds. They predate the
+tuning of the fan-out.
+
+| | 200 nodes, 801 ranges | 1,000 nodes, 1,601 ranges |
+|---|---|---|
+| Idle | 224 / 1,119 | 121 / 1,214 |
+| Counts | 1,138 / 14,521 | 496 / 12,847 |
+| Updates | 5,046 / 11,898 | 2,538 / 7,279 |
+| Connections in use under counts | 20 / 207 | 36 / 1,003 |
+| Connections while ranges are placed | 12 / 594 | 8 / 2,995 |
+| Requests between nodes per count | 84 | 175 |
+| Founding; placing the ranges; restart of all nodes | 1.1 s; 10.8 s; 1.3 s | 1.5 s; 31.4 s; 1.5 s |
+
+Nothing grows with the square of the node count. The controller has a connection to every node and was also the busiest node
+under both loads. An update is the expensive operation: its pairs touch every range, so one request caused about 4,100 Raft
+frames on 200 nodes and 9,800 on 1,000.
