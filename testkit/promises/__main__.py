@@ -8,6 +8,7 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
+from api_statements import ApiCheck
 from checker import check_history
 from cluster import Cluster
 from faults import FaultInjector
@@ -43,6 +44,7 @@ def run_workload(arguments: argparse.Namespace, session: Session, cluster: Clust
             time.sleep(arguments.duration)
         workload.stop_clients()
         workload.read_final_state()
+        ApiCheck(session).check_statements()
     except TimeoutError as error:
         session.history.events.append(Comparison("recovery", str(error), time.monotonic(), "timeout", "recovered"))
         workload.stop_clients()
