@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.codec.Checksums;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -19,7 +20,6 @@ import java.nio.channels.FileChannel;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -67,7 +67,7 @@ final class RangeFile {
             IdInterval interval,
             BatchHandler observer)
             throws IOException {
-        MessageDigest digest = createDigest();
+        MessageDigest digest = Checksums.createSha256();
         try (FileChannel channel = directory.createFile(fileName)) {
             DataOutputStream output =
                     new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), digest));
@@ -87,7 +87,7 @@ final class RangeFile {
 
     /** Passes the batches to {@code handler}, then throws unless the file matched {@code entry}. */
     static void readFile(BackupDirectory directory, FileEntry entry, BatchHandler handler) throws IOException {
-        MessageDigest digest = createDigest();
+        MessageDigest digest = Checksums.createSha256();
         ContentCounts counts = ContentCounts.ZERO;
         try (DataInputStream input = new DataInputStream(
                 new BufferedInputStream(new DigestInputStream(directory.openFile(entry.name()), digest)))) {
@@ -161,13 +161,5 @@ final class RangeFile {
 
     private static IOException createDamageError(FileEntry entry, String cause) {
         return new IOException("file " + entry.name() + " is damaged: " + cause);
-    }
-
-    private static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK provides SHA-256", e);
-        }
     }
 }

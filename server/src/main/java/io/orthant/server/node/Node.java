@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
                 addresses.nodeAddress(),
                 addresses.httpUrl(),
                 options.zone(),
-                options.seedAddresses(),
+                addresses.seedAddresses(),
                 options.rangeBytes(),
                 options.isPlacementAutomatic());
         NodeCore core =

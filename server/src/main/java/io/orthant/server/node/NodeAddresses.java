@@ -2,11 +2,21 @@ package io.orthant.server.node;
 
 import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.transport.Addresses;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Objects;
 
 /** The validated addresses of a node: where it listens, and what it tells others. */
-record NodeAddresses(InetSocketAddress httpBind, InetSocketAddress nodeBind, String httpUrl, String nodeAddress) {
+record NodeAddresses(
+        InetSocketAddress httpBind,
+        InetSocketAddress nodeBind,
+        String httpUrl,
+        String nodeAddress,
+        List<String> seedAddresses) {
     /** @throws IllegalArgumentException if an address is malformed, unsafe, or useless to others */
     static NodeAddresses resolve(NodeOptions options, NodeSecurity security) {
         InetSocketAddress httpBind = Addresses.resolveAddress(options.httpListenAddress());
@@ -30,6 +40,26 @@ record NodeAddresses(InetSocketAddress httpBind, InetSocketAddress nodeBind, Str
                 httpBind,
                 nodeBind,
                 Objects.requireNonNullElse(options.advertisedHttpUrl(), security.getHttpScheme() + "://" + httpAddress),
-                nodeAddress);
+                nodeAddress,
+                options.seedAddresses().stream()
+                        .filter(seed -> !isOwnAddress(seed, nodeBind))
+                        .toList());
+    }
+
+    /** Founding waits for every seed, and a node does not answer itself under another name. */
+    private static boolean isOwnAddress(String address, InetSocketAddress bind) {
+        InetSocketAddress parsed = Addresses.parseAddress(address);
+        try {
+            if (parsed.getPort() != bind.getPort()) {
+                return false;
+            }
+            InetAddress host = InetAddress.getByName(parsed.getHostString());
+            return bind.getAddress().isAnyLocalAddress()
+                    ? host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null
+                    : host.equals(bind.getAddress());
+        } catch (UnknownHostException | SocketException e) {
+            // The name of a node that has not started may not resolve yet.
+            return false;
+        }
     }
 }

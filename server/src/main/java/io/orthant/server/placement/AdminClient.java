@@ -64,7 +64,7 @@ final class AdminClient implements ClusterAdmin {
         return runOnLoop(() -> {
             requireValid(expectedNodeCount >= 1, "node_count must be at least 1, but is " + expectedNodeCount);
             return membership
-                    .foundCluster()
+                    .foundCluster(timeout)
                     .thenCompose(ignored -> sendCommand(new AdminCommand.FinishFounding(expectedNodeCount), timeout))
                     .thenRun(onFounded);
         });

@@ -14,7 +14,7 @@ public interface ClusterAdmin {
     /**
      * Founds a cluster on this node, and completes once {@code expectedNodeCount} nodes have joined and every range has
      * {@code min(3, expectedNodeCount)} voters. Fails with {@code conflict} if this node or a seed already belongs to a
-     * cluster whose founding has finished.
+     * cluster whose founding has finished, and with {@code timeout} if a seed does not answer.
      */
     CompletableFuture<Void> initialize(int expectedNodeCount, Duration timeout);
 

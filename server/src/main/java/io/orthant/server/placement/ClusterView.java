@@ -24,9 +24,6 @@ public interface ClusterView {
     @Nullable
     Route findRoute(long userId);
 
-    /** Returns a number that rises whenever a route changes, so that callers can cache what they derive from routes. */
-    long getRouteVersion();
-
     /**
      * Records a committed descriptor, unless a newer generation is known. Cheap if nothing is new.
      *

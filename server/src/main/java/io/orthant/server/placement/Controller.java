@@ -173,7 +173,7 @@ final class Controller {
         environment.loop().schedule(periodNanos, this::runPeriod);
         long now = environment.loop().getNanoTime();
         if (now - lastPeriodNanos > 2 * periodNanos) {
-            nodes.excusePause(now - lastPeriodNanos - periodNanos);
+            nodes.discountPause(now - lastPeriodNanos - periodNanos);
         }
         lastPeriodNanos = now;
         directoryEntryBudget = Math.min(0, directoryEntryBudget) + DIRECTORY_ENTRIES_PER_SECOND * periodNanos / 1e9;

@@ -1,5 +1,6 @@
 package io.orthant.server.placement;
 
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.codec.MalformedRecordException;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
@@ -10,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,7 +126,7 @@ final class DirectoryStore {
         byte[] body = CODEC.encode(value);
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(FORMAT_VERSION)
-                .putInt(computeChecksum(ByteBuffer.wrap(body)))
+                .putInt(Checksums.computeCrc32c(ByteBuffer.wrap(body)))
                 .put(body);
         environment.disk().replaceFile(name, content.array());
     }
@@ -145,7 +145,7 @@ final class DirectoryStore {
         ByteBuffer content = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_BYTES
                 || content.getInt() != FORMAT_VERSION
-                || content.getInt() != computeChecksum(content.slice())) {
+                || content.getInt() != Checksums.computeCrc32c(content.slice())) {
             LOGGER.warn("Ignoring {}: it is damaged, or not of format version {}", name, FORMAT_VERSION);
             return null;
         }
@@ -155,11 +155,5 @@ final class DirectoryStore {
             LOGGER.warn("Ignoring {}: {}", name, e.getMessage());
             return null;
         }
-    }
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
     }
 }

@@ -40,11 +40,6 @@ final class DirectoryView implements ClusterView {
     }
 
     @Override
-    public long getRouteVersion() {
-        return directory.getRoutes().getVersion();
-    }
-
-    @Override
     public void learnRoute(RangeDescriptor descriptor, @Nullable String leaderNodeId) {
         directory.getRoutes().learnRoute(descriptor, leaderNodeId, RouteTable.UNKNOWN_TERM);
     }

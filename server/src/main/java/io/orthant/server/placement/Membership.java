@@ -11,6 +11,7 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,9 +36,6 @@ final class Membership {
 
     /** The first member to answer suffices, so a long seed list is tried a few at a time. */
     private static final int SEEDS_PER_ATTEMPT = 3;
-
-    /** How long founding waits for seeds that do not answer. */
-    private static final long SEED_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Longer than the controller takes to mark a node as down, so that a node may return empty at a new address. */
     private static final long CONFLICT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -105,13 +103,13 @@ final class Membership {
         return hasJoinedEmpty;
     }
 
-    /** Completes once this node belongs to a cluster whose founding can be finished. */
-    CompletableFuture<Void> foundCluster() {
+    /** Completes once this node belongs to a cluster whose founding can be finished. Every seed must answer first, since a silent one may belong to a cluster. */
+    CompletableFuture<Void> foundCluster(Duration timeout) {
         if (directory.isFounded()) {
             return CompletableFuture.failedFuture(createConflict("node " + environment.nodeId()));
         }
         if (seedCheck == null) {
-            long deadlineNanos = environment.loop().getNanoTime() + SEED_CHECK_NANOS;
+            long deadlineNanos = environment.loop().getNanoTime() + timeout.toNanos();
             seedCheck = new SeedCheck(new TreeSet<>(seedAddresses), deadlineNanos, new CompletableFuture<>());
             SeedCheck check = seedCheck;
             advanceSeedCheck(check);
@@ -214,11 +212,8 @@ final class Membership {
         if (reply.clusterId() != 0 && reply.clusterId() != clusterId && reply.directory() == null) {
             endSeedCheck(check, createConflict("seed " + reply.seedAddress()));
         } else if (!reply.isFounding() || senderNodeId.compareTo(environment.nodeId()) >= 0) {
-            check.silentSeeds.remove(reply.seedAddress());
-        } else {
             // Of two nodes that are asked to found at once, the one with the lower ID does; this one joins it.
-            seedCheck =
-                    new SeedCheck(check.silentSeeds, environment.loop().getNanoTime() + SEED_CHECK_NANOS, check.result);
+            check.silentSeeds.remove(reply.seedAddress());
         }
     }
 
@@ -247,12 +242,11 @@ final class Membership {
     }
 
     private void advanceSeedCheck(SeedCheck check) {
-        boolean hasWaited = check.silentSeeds.isEmpty() || environment.loop().getNanoTime() - check.deadlineNanos >= 0;
         if (directory.isFounded()) {
             endSeedCheck(check, createConflict("a seed"));
         } else if (hasJoined() && directory.getRoutes().findSystemRoute() != null) {
             endSeedCheck(check, null);
-        } else if (hasWaited && !isSavingIdentity && replicas.isStarted()) {
+        } else if (check.silentSeeds.isEmpty() && !isSavingIdentity && replicas.isStarted()) {
             Runnable createRanges = () -> replicas.foundCluster(() -> endSeedCheck(check, null));
             if (!replicas.getReplicas().isEmpty()) {
                 endSeedCheck(check, createConflict("the data directory of node " + environment.nodeId()));
@@ -262,6 +256,13 @@ final class Membership {
             } else {
                 adoptClusterId(environment.random().nextLong(1, Long.MAX_VALUE), createRanges);
             }
+        } else if (!check.silentSeeds.isEmpty() && environment.loop().getNanoTime() - check.deadlineNanos >= 0) {
+            endSeedCheck(
+                    check,
+                    new OrthantException(
+                            ErrorCode.TIMEOUT,
+                            "no cluster was founded, because the seeds " + check.silentSeeds
+                                    + " do not answer and may belong to one; start them, or remove them from --seeds"));
         } else {
             check.silentSeeds.forEach(this::requestJoin);
             environment.loop().schedule(MIN_JOIN_PERIOD_NANOS, () -> {

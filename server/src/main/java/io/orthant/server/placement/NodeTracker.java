@@ -29,7 +29,7 @@ final class NodeTracker {
     /** Longer than a restart, so that a rolling restart copies no data. */
     private static final long DEAD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** How long a node that has started or lost a leadership gets no new one. Each relapse doubles it. */
+    /** How long a node that has started or lost a leadership gets no new one. Each recurrence doubles it. */
     private static final long MIN_LEADER_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long MAX_LEADER_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(80);
@@ -113,8 +113,8 @@ final class NodeTracker {
         long now = environment.loop().getNanoTime();
         long sinceEndNanos = now - entry.leaderBackoffEndNanos;
         if (sinceEndNanos >= 0) {
-            boolean isRelapse = sinceEndNanos < 2 * entry.leaderBackoffNanos;
-            entry.leaderBackoffNanos = isRelapse
+            boolean hasRecurred = sinceEndNanos < 2 * entry.leaderBackoffNanos;
+            entry.leaderBackoffNanos = hasRecurred
                     ? Math.min(2 * entry.leaderBackoffNanos, MAX_LEADER_BACKOFF_NANOS)
                     : MIN_LEADER_BACKOFF_NANOS;
         }
@@ -122,7 +122,7 @@ final class NodeTracker {
     }
 
     /** Time in which the controller itself did not run is no evidence against other nodes. */
-    void excusePause(long pauseNanos) {
+    void discountPause(long pauseNanos) {
         long now = environment.loop().getNanoTime();
         entries.values().forEach(entry -> entry.lastReportNanos += Math.min(pauseNanos, now - entry.lastReportNanos));
     }

@@ -33,15 +33,10 @@ final class RouteTable {
     private final NavigableMap<Long, Entry> entriesByFirstId = new TreeMap<>();
     private final LongSupplier nextSequence;
     private @Nullable List<Route> allRoutes;
-    private long version;
 
     /** {@code nextSequence} numbers the changes that other nodes should learn. */
     RouteTable(LongSupplier nextSequence) {
         this.nextSequence = nextSequence;
-    }
-
-    long getVersion() {
-        return version;
     }
 
     @Nullable
@@ -158,7 +153,6 @@ final class RouteTable {
     private void putEntry(long key, Route route, long term, long sequence) {
         entriesByFirstId.put(key, new Entry(route, term, sequence));
         allRoutes = null;
-        version++;
     }
 
     private Collection<Entry> getEntries(IdInterval interval) {

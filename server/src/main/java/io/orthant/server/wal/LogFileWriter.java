@@ -2,6 +2,7 @@ package io.orthant.server.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.wal.LogFormat.Header;
@@ -36,7 +37,7 @@ final class LogFileWriter {
                 buffer.setIntLE(lengthOffset, buffer.writerIndex() - lengthOffset - Integer.BYTES);
             }
             int bodyLength = buffer.writerIndex() - LogFormat.HEADER_BYTES;
-            int checksum = LogFormat.computeChecksum(buffer.nioBuffer(LogFormat.HEADER_BYTES, bodyLength));
+            int checksum = Checksums.computeCrc32c(buffer.nioBuffer(LogFormat.HEADER_BYTES, bodyLength));
             buffer.writeZero((int) LogFormat.align(bodyLength) - bodyLength);
             buffer.setBytes(
                     0,

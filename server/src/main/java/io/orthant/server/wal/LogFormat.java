@@ -1,11 +1,11 @@
 package io.orthant.server.wal;
 
+import io.orthant.server.codec.Checksums;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Locale;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,7 @@ final class LogFormat {
             ByteBuffer buffer = allocate(HEADER_BYTES);
             buffer.putInt(MAGIC).putInt(version).putLong(salt).putLong(sequence).putLong(oldestNeededFile);
             buffer.putLong(identityHash).putInt(bodyLength).putInt(bodyChecksum).putInt(0);
-            return buffer.putInt(computeChecksum(buffer.slice(0, buffer.position())))
+            return buffer.putInt(Checksums.computeCrc32c(buffer.slice(0, buffer.position())))
                     .flip();
         }
     }
@@ -72,12 +72,6 @@ final class LogFormat {
         return file.asSlice(offset, length).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes.duplicate());
-        return (int) checksum.getValue();
-    }
-
     /** Returns the header at {@code offset}, or null if there is no intact one. */
     static @Nullable Header readHeader(MemorySegment file, long offset) {
         if (offset + HEADER_BYTES > file.byteSize() || file.get(INT, offset) != MAGIC) {
@@ -85,7 +79,7 @@ final class LogFormat {
         }
         ByteBuffer buffer = slice(file, offset, HEADER_BYTES);
         int checkedBytes = HEADER_BYTES - Integer.BYTES;
-        if (computeChecksum(buffer.slice(0, checkedBytes)) != buffer.getInt(checkedBytes)) {
+        if (Checksums.computeCrc32c(buffer.slice(0, checkedBytes)) != buffer.getInt(checkedBytes)) {
             return null;
         }
         buffer.getInt();

@@ -1,5 +1,6 @@
 package io.orthant.server.wal;
 
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.wal.LogFormat.Header;
 import java.io.IOException;
@@ -73,7 +74,7 @@ public final class LogReader {
                 break;
             }
             ByteBuffer body = LogFormat.slice(file, bodyOffset, header.bodyLength());
-            if (LogFormat.computeChecksum(body) != header.bodyChecksum()) {
+            if (Checksums.computeCrc32c(body) != header.bodyChecksum()) {
                 break;
             }
             batches.add(new Batch(header, body));

@@ -51,6 +51,15 @@ class NodeTest {
     }
 
     @Test
+    void dropsASeedThatIsAnotherNameOfItself() throws IOException {
+        assertThat(resolveAddresses("127.0.0.1:7701", null, INSECURE).seedAddresses())
+                .containsExactly("localhost:7703");
+        assertThat(resolveAddresses("0.0.0.0:7701", "node.example:7701", INSECURE)
+                        .seedAddresses())
+                .containsExactly("localhost:7703");
+    }
+
+    @Test
     void releasesTheDataDirectoryIfItsPortIsTaken() throws IOException {
         try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             NodeOptions options =
@@ -75,7 +84,7 @@ class NodeTest {
                 null,
                 listenAddress,
                 advertisedAddress,
-                List.of(),
+                List.of("localhost:7701", "localhost:7703"),
                 "",
                 security,
                 Duration.ofSeconds(1),

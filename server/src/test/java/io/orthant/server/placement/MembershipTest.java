@@ -69,6 +69,22 @@ class MembershipTest {
     }
 
     @Test
+    void initFoundsNoSecondClusterWhileTheSeedsAreDown() {
+        PlacementCluster cluster = PlacementCluster.found(3, 3, 0);
+        cluster.await(cluster.addUsers("a", new long[] {1, 2, 3}));
+        List<String> members = List.copyOf(cluster.getRunningNodeIds());
+        members.forEach(cluster::killNode);
+        cluster.addNodes(1);
+
+        assertThatThrownBy(() -> cluster.await(cluster.getAdmin("n3").initialize(1, Duration.ofSeconds(10))))
+                .hasMessageContaining("do not answer");
+
+        members.forEach(cluster::restartNode);
+        cluster.waitUntil(() -> cluster.getView("n3").isReady() && cluster.isFullyReplicated());
+        assertThat(cluster.countUsers()).isEqualTo(3);
+    }
+
+    @Test
     void firstNodeRejoinsOnAnEmptyDiskWithoutSeeds() {
         PlacementCluster cluster = PlacementCluster.found(4, 3, 0);
         cluster.await(cluster.addUsers("a", new long[] {1, 2, 3}));

@@ -66,12 +66,12 @@ class RouteTableTest {
     void leaderOfAnOlderTermOrGenerationIsIgnored() {
         RouteTable table = createTable();
         table.learnRoute(createDescriptor(IdInterval.ALL, 5), "a", 7);
-        long version = table.getVersion();
+        List<Route> routes = table.getRoutes(IdInterval.ALL);
 
         table.learnRoute(createDescriptor(IdInterval.ALL, 5), "b", 6);
         table.learnRoute(createDescriptor(IdInterval.ALL, 4), "b", RouteTable.UNKNOWN_TERM);
         table.learnRoute(createDescriptor(IdInterval.ALL, 5), null, RouteTable.UNKNOWN_TERM);
-        assertThat(table.getVersion()).isEqualTo(version);
+        assertThat(table.getRoutes(IdInterval.ALL)).isSameAs(routes);
 
         table.learnRoute(createDescriptor(IdInterval.ALL, 5), "b", RouteTable.UNKNOWN_TERM);
         assertThat(table.getRoutes(IdInterval.ALL))

@@ -28,7 +28,7 @@ final class WritePart {
     @Nullable
     Attempt attempt;
 
-    /** False once a follower has failed to relay this part, which must not bounce between the two nodes. */
+    /** False once a follower has failed to relay this part, which must not loop between the two nodes. */
     boolean allowsFollowerRelay = true;
 
     int unansweredAttemptCount;
