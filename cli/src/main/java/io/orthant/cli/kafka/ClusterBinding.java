@@ -42,7 +42,7 @@ final class ClusterBinding {
     }
 
     /** Accepts offsets without this class's metadata, since an operator has set those on purpose. */
-    void checkCommits(Map<TopicPartition, @Nullable OffsetAndMetadata> commits) {
+    void checkCommits(Map<TopicPartition, ? extends @Nullable OffsetAndMetadata> commits) {
         for (OffsetAndMetadata commit : commits.values()) {
             if (commit != null && commit.metadata().startsWith(METADATA_PREFIX)) {
                 requireSameCluster(commit.metadata());
