@@ -17,6 +17,8 @@ from transport import send_request
 from workload import Workload
 from writers import Session
 
+MAX_PRINTED_VIOLATIONS_PER_PROMISE = 8
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 testkit/promises", description=__doc__)
@@ -63,8 +65,12 @@ def print_report(session: Session, range_bounds: list[int]) -> bool:
         print(f"{operation:20} responses by status: {dict(sorted(statuses.items()))}")
     print("faults:", dict(Counter(event.name for event in history.events if isinstance(event, Fault))))
     print("checks:", dict(check_counts))
-    for violation in violations[:40]:
-        print("VIOLATION", violation)
+    printed_counts: Counter[str] = Counter()
+    for violation in violations:
+        promise = violation.partition(" at ")[0]
+        printed_counts[promise] += 1
+        if printed_counts[promise] <= MAX_PRINTED_VIOLATIONS_PER_PROMISE:
+            print("VIOLATION", violation)
     print(f"{len(range_bounds)} ranges, {check_counts.total()} checks, {len(violations)} violations")
     return not violations
 

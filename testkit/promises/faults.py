@@ -9,12 +9,14 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from cluster import Cluster, Node
-from history import Comparison, Fault
+from history import LEDGER_OFFSET, Comparison, Fault
 from transport import send_request, send_until_success
 from workload import Workload
 
 # Longer than an election, and than the 3 s after which a node is reported down.
 FAULT_SECONDS = 4
+# After this long the controller rebuilds a silent node's replicas (docs/operations.md).
+DEAD_NODE_SECONDS = 30
 
 
 class FaultInjector:
@@ -30,6 +32,8 @@ class FaultInjector:
             "partition": lambda nodes: self.cut_links((nodes[:2], nodes[2:]), (nodes[2:], nodes[:2])),
             "cut_outgoing": lambda nodes: self.cut_links((nodes[:1], nodes[1:])),
             "cut_incoming": lambda nodes: self.cut_links((nodes[1:], nodes[:1])),
+            "dead_node": self.outlast_repair,
+            "drain": self.drain_node,
             "empty_disk": self.erase_disk,
             "old_disk": self.restore_old_disk,
             "lost_majority": self.probe_lost_majority,
@@ -50,8 +54,9 @@ class FaultInjector:
             self.faults[name](nodes)
             for node in nodes:
                 if not node.is_running():
-                    description = f"node {node.node_id} after {name}"
-                    self.history.events.append(Comparison("errors", description, time.monotonic(), "exited", "running"))
+                    description = f"exit code of node {node.node_id} after {name}"
+                    exit_code = node.process and node.process.returncode
+                    self.history.events.append(Comparison("errors", description, time.monotonic(), exit_code, None))
                     node.start_process()
             self.cluster.wait_for_recovery()
             time.sleep(1)
@@ -68,6 +73,23 @@ class FaultInjector:
         nodes[0].send_signal(signal.SIGSTOP)
         time.sleep(FAULT_SECONDS)
         nodes[0].send_signal(signal.SIGCONT)
+
+    def outlast_repair(self, nodes: list[Node]) -> None:
+        """The node returns with replicas that have been rebuilt elsewhere."""
+        nodes[0].send_signal(signal.SIGSTOP)
+        # The clients would all wait for a paused node.
+        self.workload.session.urls.remove(nodes[0].url)
+        time.sleep(DEAD_NODE_SECONDS + FAULT_SECONDS)
+        self.workload.session.urls.append(nodes[0].url)
+        nodes[0].send_signal(signal.SIGCONT)
+
+    def drain_node(self, nodes: list[Node]) -> None:
+        """Kills another node during the drain."""
+        body = {"node_id": nodes[0].node_id, "timeout_ms": 300}
+        self.history.record_response("/v1/admin/drain", send_request(nodes[2].url, "/v1/admin/drain", body), (409,))
+        self.restart_nodes(nodes[1:2])
+        time.sleep(FAULT_SECONDS)
+        send_until_success(nodes[2].url, "/v1/admin/resume", body)
 
     def cut_links(self, *directions: tuple[list[Node], list[Node]]) -> None:
         self.cluster.network.cuts = {
@@ -135,7 +157,7 @@ class FaultInjector:
             # An automatic move or split may have changed a range in the meantime.
             layout = [(entry["from_id"], entry["to_id"], set(entry["replicas"])) for entry in list_ranges()]
             killed_ids = {node.node_id for node in nodes[:2]}
-            with ThreadPoolExecutor(16) as executor:
+            with ThreadPoolExecutor(64) as executor:
                 probes = [
                     executor.submit(self.probe_range, node.url, entry, not killed_ids <= set(entry["replicas"]))
                     for entry in ranges
@@ -150,14 +172,17 @@ class FaultInjector:
 
     def probe_range(self, url: str, entry: dict[str, Any], has_majority: bool) -> None:
         prefix = self.workload.session.prefix
-        update = {"op": "add", "tag": prefix + "probe", "user_ids": [entry["from_id"] + 127]}
+        interval = {"from_id": entry["from_id"], "to_id": entry["to_id"]}
+        update = {"op": "add", "tag": prefix + "probe", "user_ids": [entry["from_id"] + LEDGER_OFFSET - 1]}
         requests: dict[str, dict[str, object]] = {
-            "/v1/count": {"expression": prefix + "slot:0", "from_id": entry["from_id"], "to_id": entry["to_id"]},
+            # Not every range knows the tag, so some must ask ranges that may be down.
+            "/v1/count": {"expression": prefix + "constant:0", **interval},
             "/v1/updates": {"updates": [update]},
         }
         for path, body in requests.items():
-            response = send_request(url, path, {**body, "timeout_ms": 5000 if has_majority else 500})
+            response = send_request(url, path, body)
+            problem = response.parse_json() if response.status == 503 else {}
+            actual = [response.status, [failed["from_id"] for failed in problem.get("failed_ranges", [])]]
+            expected = [200, []] if has_majority else [503, [entry["from_id"]]]
             description = f"{path} in range {entry['range_id']} on {entry['replicas']}"
-            self.history.record_comparison(
-                "isolation of failures", description, response, response.status, 200 if has_majority else 503
-            )
+            self.history.record_comparison("isolation of failures", description, response, actual, expected)
