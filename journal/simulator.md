@@ -32,7 +32,7 @@ The aim was 50 ms. The profile is now flat, with the codec at 25%.
 
 | Frequency | Effect | Cause | Fix |
 |---|---|---|---|
-| 1 in 4,000 | **Acknowledged writes overwritten** | A deposed leader was in contact with a rolled-back replica. A delayed response from before the rollback carried no recovery nonce, which the leader took for the end of the recovery, so it committed with that replica | Such a response is ignored until the recovery is confirmed |
+| 1 in 4,000 | **Two replicas commit different entries**, so acknowledged writes can be lost | A deposed leader was in contact with a rolled-back replica. A delayed response from before the rollback carried no recovery nonce, which the leader took for the end of the recovery, so it committed with that replica | Such a response is ignored until the recovery is confirmed |
 | 1 in 5,000 | Range without a quorum | A new replica reported the end of its recovery before that was durable, was promoted, lost power, and was a recovering voter | It reports after the fsync |
 | 1 in 5,000 | Follower never catches up | An overwritten log entry gave the new leader's replica ID to another node, which received all replies | Replies go to the sender |
 | 1 in 3,000 | The same | That fix itself: it forgot senders in the applied configuration, and an uncommitted entry had removed one | The applied configuration comes first |

@@ -1,0 +1,56 @@
+package io.orthant.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.Command;
+import io.orthant.server.replica.LogRecords;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Pins each format's schema to its version. The encoding holds no names, so a node would misread a changed record
+ * without noticing.
+ */
+class FormatVersionTest {
+    private static final Path SCHEMA_DIRECTORY = Path.of("src/test/resources/schemas");
+
+    @Test
+    void wireSchemaMatchesItsVersion() throws IOException {
+        assertSchemaIsPinned("wire", WireFormat.VERSION, WireFormat.CODEC);
+    }
+
+    @Test
+    void logSchemaMatchesItsVersion() throws Exception {
+        int version = (int) readConstant("wal.LogFormat", "VERSION");
+        assertSchemaIsPinned("log", version, new RecordCodec(LogRecords.TYPES));
+        assertSchemaIsPinned("log-command", version, new RecordCodec(Command.TYPES));
+    }
+
+    @Test
+    void directorySchemaMatchesItsVersion() throws Exception {
+        assertSchemaIsPinned(
+                "directory", (int) readConstant("placement.DirectoryStore", "FORMAT_VERSION"), (RecordCodec)
+                        readConstant("placement.DirectoryStore", "CODEC"));
+    }
+
+    private static void assertSchemaIsPinned(String format, int version, RecordCodec codec) throws IOException {
+        String fileName = format + "-" + version + ".txt";
+        Path actualFile = Files.createDirectories(Path.of("target/schemas")).resolve(fileName);
+        Files.writeString(actualFile, codec.describeSchema());
+        assertThat(actualFile)
+                .as(
+                        "the %s schema; after a change, raise its version and copy %s to %s",
+                        format, actualFile, SCHEMA_DIRECTORY)
+                .hasSameTextualContentAs(SCHEMA_DIRECTORY.resolve(fileName));
+    }
+
+    private static Object readConstant(String className, String fieldName) throws ReflectiveOperationException {
+        Field field = Class.forName("io.orthant.server." + className).getDeclaredField(fieldName);
+        field.setAccessible(true);
+        return field.get(null);
+    }
+}
