@@ -243,6 +243,11 @@ paths:
         - { name: format, in: query, required: true, schema: { enum: [csv, ids, roaring32, roaring64, bundle] } }
         - { name: tag, in: query, schema: { $ref: "#/components/schemas/Tag" } }
         - { name: mode, in: query, schema: { enum: [add, replace], default: add } }
+        - { name: producer_id, in: query, schema: { type: string } }
+        - name: sequence
+          in: query
+          description: Higher for each attempt, so that a delayed part of an earlier one cannot apply after it.
+          schema: { type: integer, minimum: 0, maximum: 2147483647 }
         - $ref: "#/components/parameters/TimeoutMs"
         - $ref: "#/components/parameters/IdsAsStrings"
       requestBody:

@@ -24,7 +24,7 @@ final class ImportSender {
 
     CompletableFuture<Long> importBytes(ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
         Request request = new Request(
-                createTarget(format, tag, replace),
+                createTarget(format, tag, replace, null),
                 Request.BINARY,
                 body,
                 timeout.multipliedBy(STALL_TIMEOUT_FACTOR),
@@ -34,7 +34,13 @@ final class ImportSender {
                 .thenApply(Bodies::parseUpdateCount);
     }
 
-    long importStream(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) throws IOException {
+    long importStream(
+            ImportFormat format,
+            @Nullable String tag,
+            boolean replace,
+            InputStream body,
+            ProducerIdPool.@Nullable Lease producer)
+            throws IOException {
         dispatcher.refreshMembers();
         List<Endpoint> unreachable = new ArrayList<>();
         Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
@@ -44,7 +50,7 @@ final class ImportSender {
                         .getTransport()
                         .upload(
                                 endpoint.url,
-                                createTarget(format, tag, replace),
+                                createTarget(format, tag, replace, producer),
                                 body,
                                 timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
             } catch (OrthantException e) {
@@ -64,7 +70,8 @@ final class ImportSender {
         }
     }
 
-    private String createTarget(ImportFormat format, @Nullable String tag, boolean replace) {
+    private String createTarget(
+            ImportFormat format, @Nullable String tag, boolean replace, ProducerIdPool.@Nullable Lease producer) {
         return Bodies.encodeTarget(
                 "/v1/import",
                 "format",
@@ -73,6 +80,10 @@ final class ImportSender {
                 tag,
                 "mode",
                 replace ? "replace" : null,
+                "producer_id",
+                producer == null ? null : producer.producerId(),
+                "sequence",
+                producer == null ? null : producer.sequence(),
                 "timeout_ms",
                 timeout.toMillis());
     }

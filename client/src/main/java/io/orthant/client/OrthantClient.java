@@ -243,7 +243,12 @@ public final class OrthantClient implements AutoCloseable {
     /** Imports a stream of any length in bounded memory. Does not close {@code body}. */
     public long importData(ImportFormat format, @Nullable String tag, boolean replace, InputStream body)
             throws IOException {
-        return importer.importStream(format, tag, replace, body);
+        return importer.importStream(format, tag, replace, body, null);
+    }
+
+    /** Returns a means to repeat failed imports so that their delayed parts cannot undo later writes. */
+    public ImportSequence createImportSequence() {
+        return new ImportSequence(importer);
     }
 
     /** Stores an audience as a tag and returns its size. */

@@ -7,14 +7,12 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.runtime.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +29,23 @@ final class BatchSender {
 
     private final WriteCoordinator writes;
     private final EventLoop loop;
-    private final WriteOptions options;
-    private final BooleanSupplier isAbandoned;
+    private final ImportOptions options;
     private final Deque<Pending> pendingBatches = new ArrayDeque<>();
     private long sentCount;
     private boolean isWholeInOneBatch;
     private long durableCount;
     private @Nullable String durablePosition;
 
-    BatchSender(WriteCoordinator writes, EventLoop loop, Duration timeout, BooleanSupplier isAbandoned) {
-        this.isAbandoned = isAbandoned;
+    BatchSender(WriteCoordinator writes, EventLoop loop, ImportOptions options) {
+        if (options.write().sequence() > Integer.MAX_VALUE) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the sequence of an import must be below 2^31, but is "
+                            + options.write().sequence());
+        }
         this.writes = writes;
         this.loop = loop;
-        this.options = WriteOptions.withTimeout(timeout);
+        this.options = options;
     }
 
     void sendBatch(ImportBatch batch, IdInterval interval) {
@@ -52,11 +54,14 @@ final class BatchSender {
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
         }
-        sentCount++;
+        WriteOptions write = createWriteOptions(sentCount++);
         pendingBatches.add(new Pending(
                 batch,
                 submitBatch(
-                        batch, interval, loop.getNanoTime() + options.timeout().toNanos())));
+                        batch,
+                        interval,
+                        write,
+                        loop.getNanoTime() + write.timeout().toNanos())));
     }
 
     /** Waits until every batch is durable, and returns the number of pairs in all of them. */
@@ -111,20 +116,37 @@ final class BatchSender {
         durablePosition = oldest.batch().endPosition();
     }
 
+    /**
+     * A producer has one request in flight per range, so the batches in flight take turns among a few. Equal input gives equal
+     * batches, so a later attempt passes each earlier sequence in every range where that could still apply. The batches of a
+     * replacement depend on the range bounds, but each range gets only one.
+     */
+    private WriteOptions createWriteOptions(long batchIndex) {
+        WriteOptions write = options.write();
+        long index = options.replaces() ? 0 : batchIndex;
+        return write.producerId() == null
+                ? write
+                : new WriteOptions(
+                        write.producerId() + "/import-" + index % MAX_IN_FLIGHT_COUNT,
+                        (write.sequence() << Integer.SIZE) + index,
+                        write.timeout());
+    }
+
     /** Repeats a batch that was refused as a whole; the coordinator retries everything else itself. */
-    private CompletableFuture<Void> submitBatch(ImportBatch batch, IdInterval interval, long deadlineNanos) {
+    private CompletableFuture<Void> submitBatch(
+            ImportBatch batch, IdInterval interval, WriteOptions write, long deadlineNanos) {
         // The client may have repeated the import elsewhere, and this copy would undo the writes that followed.
-        if (isAbandoned.getAsBoolean()) {
+        if (options.isAbandoned().getAsBoolean()) {
             return CompletableFuture.failedFuture(new OrthantException(ErrorCode.TRANSPORT, "the client disconnected"));
         }
-        return writes.update(batch.updates(), interval, options).exceptionallyCompose(failure -> {
+        return writes.update(batch.updates(), interval, write).exceptionallyCompose(failure -> {
             if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
                     || loop.getNanoTime() - deadlineNanos >= 0) {
                 return CompletableFuture.failedFuture(failure);
             }
             CompletableFuture<Void> pause = new CompletableFuture<>();
             loop.execute(() -> loop.schedule(OVERLOAD_PAUSE_NANOS, () -> pause.complete(null)));
-            return pause.thenCompose(_ -> submitBatch(batch, interval, deadlineNanos));
+            return pause.thenCompose(_ -> submitBatch(batch, interval, write, deadlineNanos));
         });
     }
 }

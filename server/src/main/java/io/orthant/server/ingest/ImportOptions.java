@@ -1,7 +1,7 @@
 package io.orthant.server.ingest;
 
 import io.orthant.client.api.ImportFormat;
-import java.time.Duration;
+import io.orthant.server.coordinator.write.WriteOptions;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag not normalized yet; required for formats that name no tags
  * @param replaces whether the input replaces the members of {@code tag} instead of adding to them
- * @param timeout limits the wait for each acknowledgement, not the whole import
+ * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
  * @param isAbandoned returns true once the client has disconnected
  */
 public record ImportOptions(
-        ImportFormat format, @Nullable String tag, boolean replaces, Duration timeout, BooleanSupplier isAbandoned) {}
+        ImportFormat format, @Nullable String tag, boolean replaces, WriteOptions write, BooleanSupplier isAbandoned) {}

@@ -67,8 +67,8 @@ public final class Importer {
      */
     public long importStream(InputStream body, ImportOptions options) {
         String tag = getValidTag(options);
-        acquirePermit(options.timeout());
-        BatchSender sender = new BatchSender(writes, environment.loop(), options.timeout(), options.isAbandoned());
+        BatchSender sender = new BatchSender(writes, environment.loop(), options);
+        acquirePermit(options.write().timeout());
         try {
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
@@ -80,7 +80,7 @@ public final class Importer {
                     Objects.requireNonNull(tag),
                     isRoaring(options.format()),
                     sender,
-                    options.timeout())) {
+                    options.write().timeout())) {
                 readBody(countedBody, options, tag, replacer);
                 return replacer.finishReplacement();
             }

@@ -19,6 +19,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
@@ -70,6 +75,33 @@ class ImportTest {
                 .isEqualTo(5);
         assertThat(client.listUsers("wide AND ALL", 10, QueryOptions.DEFAULT).userIds())
                 .containsExactly(userIds);
+    }
+
+    @Test
+    void delayedAttemptOfARepeatedImportUndoesNothing() throws Exception {
+        // Several batches, so that each of the import's producers has a part.
+        String ids = LongStream.range(0, 2_200_000)
+                .mapToObj(index -> index * 31 + "\n")
+                .collect(Collectors.joining());
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (String mode : List.of("add", "replace")) {
+                String target = "/v1/import?format=ids&tag=fenced&mode=" + mode + "&producer_id=" + mode + "&sequence=";
+                HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofString(ids));
+                HttpRequest repeated = request.uri(
+                                URI.create(cluster.getNode("n1").httpUrl() + target + 2))
+                        .build();
+                HttpRequest delayed = request.uri(
+                                URI.create(cluster.getNode("n2").httpUrl() + target + 1))
+                        .build();
+                assertThat(http.send(repeated, BodyHandlers.ofString()).body()).isEqualTo("{\"update_count\":2200000}");
+                assertThat(client.count("fenced")).isEqualTo(2_200_000);
+                client.saveTag("fenced", "NOT ALL");
+
+                assertThat(http.send(delayed, BodyHandlers.ofString()).statusCode())
+                        .isEqualTo(409);
+                assertThat(client.count("fenced")).isZero();
+            }
+        }
     }
 
     @Test

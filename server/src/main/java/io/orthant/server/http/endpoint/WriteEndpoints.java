@@ -57,7 +57,12 @@ public final class WriteEndpoints {
                         "/import",
                         Role.WRITE,
                         Input.STREAM,
-                        List.of(Fields.IMPORT_FORMAT, Fields.TAG, Fields.IMPORT_MODE),
+                        List.of(
+                                Fields.IMPORT_FORMAT,
+                                Fields.TAG,
+                                Fields.IMPORT_MODE,
+                                Fields.PRODUCER_ID,
+                                Fields.SEQUENCE),
                         Execution.AUDITED,
                         this::importBody));
     }
@@ -70,13 +75,16 @@ public final class WriteEndpoints {
     }
 
     private static WriteOptions getWriteOptions(Request request) {
+        return getWriteOptions(request, QueryEndpoints.DEFAULT_TIMEOUT);
+    }
+
+    private static WriteOptions getWriteOptions(Request request, Duration defaultTimeout) {
         String producerId = request.getParameters().find(Fields.PRODUCER_ID);
         Long sequence = request.getParameters().find(Fields.SEQUENCE);
         if ((producerId == null) != (sequence == null)) {
             throw Parameters.createError("give both \"producer_id\" and \"sequence\", or neither");
         }
-        return new WriteOptions(
-                producerId, sequence == null ? 0 : sequence, request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT));
+        return new WriteOptions(producerId, sequence == null ? 0 : sequence, request.getTimeout(defaultTimeout));
     }
 
     private CompletableFuture<?> applyUpdates(Request request) {
@@ -121,7 +129,7 @@ public final class WriteEndpoints {
                 parameters.require(Fields.IMPORT_FORMAT),
                 parameters.find(Fields.TAG),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
-                request.getTimeout(DEFAULT_IMPORT_TIMEOUT),
+                getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
                 request::isDisconnected);
         return CompletableFuture.completedFuture(
                 new UpdateResponse(importer.importStream(request.getBodyStream(), options)));
