@@ -56,9 +56,17 @@ final class NodeProcesses {
                     .forEach(command::add);
         }
         command.add("-Xmx" + (heap != null ? heap : computeDefaultHeap(nodeCount)));
-        // Each node sizes its thread pools for twice its share of the cores, so a busy one can use idle ones.
+        if (heap != null) {
+            command.add("-Xms" + heap);
+        }
+        if (System.getProperty("os.name").equals("Linux")) {
+            // Counts and updates read the heap deltas at random addresses. Other systems reject this option.
+            command.add("-XX:+UseTransparentHugePages");
+        }
+        // Each node sizes its thread pools for its share of the cores. With twice that, evaluation preempted the event
+        // loops under load (journal/local-profile.md).
         int coreCount = Runtime.getRuntime().availableProcessors();
-        command.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, Math.max(2, 2 * coreCount / nodeCount)));
+        command.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, Math.max(2, Math.ceilDiv(coreCount, nodeCount))));
         command.addAll(jvmOptions);
         String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())
