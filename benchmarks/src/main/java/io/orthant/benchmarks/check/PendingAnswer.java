@@ -22,7 +22,7 @@ record PendingAnswer(
         int[] groupMasks = new int[query.groups().length];
         int bit = 0;
         for (int group = 0; group < groupMasks.length; group++) {
-            groupMasks[group] = (1 << query.groups()[group].length) - 1 << bit;
+            groupMasks[group] = ((1 << query.groups()[group].length) - 1) << bit;
             bit += query.groups()[group].length;
         }
         return new PendingAnswer(

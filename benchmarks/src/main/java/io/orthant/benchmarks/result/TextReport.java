@@ -145,6 +145,7 @@ public final class TextReport {
                 name, median, maximum, maximum / median, sorted.getLast().nodeId());
     }
 
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation would be the only use of its library.
     private void printLine(String format, @Nullable Object... arguments) {
         output.println(String.format(Locale.ROOT, format, arguments));
         output.flush();

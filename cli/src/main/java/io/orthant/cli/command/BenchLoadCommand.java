@@ -14,16 +14,16 @@ import picocli.CommandLine.Spec;
 @Command(name = "load", description = "Generate a data set and import it into an empty cluster.")
 final class BenchLoadCommand implements Callable<Integer> {
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Mixin
-    ConnectionOptions connection;
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Mixin
-    BenchDatasetOptions dataset;
+    BenchDatasetOptions dataset = new BenchDatasetOptions();
 
     @Mixin
-    BenchGroupOptions groupOptions;
+    BenchGroupOptions groupOptions = new BenchGroupOptions();
 
     @Option(
             names = "--copy-prefix",

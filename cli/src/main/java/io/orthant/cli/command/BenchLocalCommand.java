@@ -19,13 +19,13 @@ import picocli.CommandLine.Spec;
 @Command(name = "local", description = "Start a cluster on this machine, load it, run the benchmark and stop it.")
 final class BenchLocalCommand implements Callable<Integer> {
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Option(
             names = "--data-dir",
             required = true,
             description = "For the cluster, which stays there for further runs. The local profile needs 30 GB.")
-    Path directory;
+    Path directory = Path.of("");
 
     @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
     int nodeCount = 9;
@@ -38,10 +38,10 @@ final class BenchLocalCommand implements Callable<Integer> {
     boolean isSecure;
 
     @Mixin
-    BenchDatasetOptions dataset;
+    BenchDatasetOptions dataset = new BenchDatasetOptions();
 
     @Mixin
-    BenchRunOptions run;
+    BenchRunOptions run = new BenchRunOptions();
 
     @Override
     public Integer call() throws IOException {

@@ -21,10 +21,10 @@ import picocli.CommandLine.TypeConversionException;
 @Command(name = "report", description = "Print a result file, also for the requests that started during given events.")
 final class BenchReportCommand implements Callable<Integer> {
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Parameters(paramLabel = "FILE", description = "A file from 'bench run --output'.")
-    Path file;
+    Path file = Path.of("");
 
     @Option(
             names = "--event",

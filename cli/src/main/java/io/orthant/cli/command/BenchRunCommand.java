@@ -13,16 +13,16 @@ import picocli.CommandLine.Spec;
 @Command(name = "run", description = "Apply open-loop load to a loaded cluster, and check every answer.")
 final class BenchRunCommand implements Callable<Integer> {
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Mixin
-    ConnectionOptions connection;
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Mixin
-    BenchRunOptions run;
+    BenchRunOptions run = new BenchRunOptions();
 
     @Mixin
-    BenchGroupOptions groupOptions;
+    BenchGroupOptions groupOptions = new BenchGroupOptions();
 
     @Override
     public Integer call() throws IOException {

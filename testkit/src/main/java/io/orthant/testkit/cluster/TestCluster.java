@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class TestCluster implements AutoCloseable {
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final int REPLICA_COUNT = 3;
     private static final int SEED_COUNT = 3;
 

@@ -52,7 +52,7 @@ final class Caller implements AutoCloseable {
         Attempt<T> attempt = callNode(chooseUrl(), request);
         OrthantException error = attempt.error();
         if (error != null) {
-            history.addEvent(new Event.Failure(attempt.call(), operation, error.getMessage()));
+            history.addEvent(new Event.Failure(attempt.call(), operation, String.valueOf(error.getMessage())));
             if (!error.getCode().isRetryable()) {
                 history.addViolation(
                         "unexpected error of " + operation + ": " + error.getMessage() + "; " + attempt.call());

@@ -39,10 +39,10 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     private static final int STALLED_EXPORT_COUNT = 30;
 
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Option(names = "--work-dir", required = true, description = "A new directory for the cluster and result.json.")
-    Path workDirectory;
+    Path workDirectory = Path.of("");
 
     @Option(
             names = "--scenarios",

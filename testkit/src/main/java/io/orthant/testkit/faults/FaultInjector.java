@@ -27,7 +27,7 @@ final class FaultInjector {
     /** Longer than an election, so that the cluster moves on without the faulty node. */
     private static final int MAX_FAULT_MILLIS = 5_000;
 
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     /** Time for acknowledged writes that one replica misses. */
     private static final Duration DIVERGENCE_TIME = Duration.ofMillis(2_500);
 

@@ -21,13 +21,13 @@ final class FaultTestCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_VIOLATIONS = 20;
 
     @Spec
-    CommandSpec spec;
+    CommandSpec spec = CommandSpec.create();
 
     @Option(
             names = "--work-dir",
             required = true,
             description = "A new directory for the nodes' data and logs and for history.jsonl.")
-    Path workDirectory;
+    Path workDirectory = Path.of("");
 
     @Option(
             names = "--url",

@@ -160,6 +160,6 @@ public final class HistoryChecker {
     }
 
     private static <K, V> NavigableMap<Long, V> getIndex(Map<K, NavigableMap<Long, V>> indexes, K key) {
-        return indexes.computeIfAbsent(key, unused -> new TreeMap<>());
+        return indexes.computeIfAbsent(key, _ -> new TreeMap<>());
     }
 }

@@ -15,6 +15,7 @@ import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +33,7 @@ class BenchmarkTest {
         try (TestCluster cluster = TestCluster.builder(directory).nodeCount(1).start();
                 ClientGroup single = ClientGroup.createSingle()) {
             OrthantClient client = cluster.getClient();
-            InetSocketAddress address = new InetSocketAddress("127.0.0.1", Ports.findFreeBlock(1));
+            InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.findFreeBlock(1));
             CompletableFuture<BenchmarkResult> second =
                     CompletableFuture.supplyAsync(() -> loadAndRun(client, 1, address), Thread.ofPlatform()::start);
             loadAndRun(client, 0, address).writeFile(directory.resolve("result.json"));
