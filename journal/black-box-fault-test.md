@@ -1,0 +1,45 @@
+# The black-box fault test
+
+## Problem
+
+The simulator runs the real protocol, but not the real sockets, files, HTTP server or client. A second test has to judge
+real processes from outside. A general linearizability checker does not fit: a read is one version per range, not one for the
+cluster, and two reads in a row may disagree about a write that is not acknowledged yet.
+
+## Choices
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Data model | A token per chunk, whose offset is the writer's version | A grow-only set cannot show a repeated or reordered request. A chunk is never split, so the checker needs no range bounds |
+| Unknown outcomes | Token writers retry one sequence until it succeeds; set writers use fresh users and never retry | A retried save, drop or replace may apply late, which would make any later state legal |
+| Network faults | A TCP proxy per node that holds bytes back | Firewall rules need root and affect the whole machine. Closing connections would tell the nodes about the cut. The proxy has to read the sender's name from the first frame, so it does not work with TLS |
+| Slow disk | A preloaded library that delays fsync | A cgroup limit applies to the device that all nodes share |
+| Lost disk | Isolate one peer, pause the other, then wipe the victim and reconnect the stale peer | With healthy peers a wiped node is repaired before it can do harm, and the test would pass with any code |
+
+## Does it find bugs?
+
+Six of the simulator's planted bugs, each for one pass over `isolate`, `empty_disk`, `old_disk`, `pause`, `lost_majority` and
+`kill` (about a minute, seed 5).
+
+| Planted bug | Violations | Among the first |
+|---|---|---|
+| `minority-read` | 100 | an acknowledged tag is unknown |
+| `vote-from-old-disk` | 165 | the cluster does not recover; a wrong version |
+| `attest-from-old-disk` | 21 | a stale version |
+| `no-bounds-check-at-apply` | 338 | 72 tokens in 64 chunks |
+| `no-stale-sequence-check` | 1,369 | a late duplicate is accepted |
+| `unknown-reported-as-rejected` | 0 | missed. It needs an update that is in a leader's log when the coordinator gives up, which a minute did not produce |
+
+SIGKILL keeps the page cache, so this test cannot see a missing fsync on one machine. That takes the simulator, or power loss
+on real machines with `--url`.
+
+## Runs on the product
+
+| Run | Splits, moves | Checked reads | Violations |
+|---|---|---|---|
+| All 14 faults once, seed 1 | 60, 158 | 4,800 | 0 |
+| `dimension_033`, 44 kills and pauses | 270, 736 | 29,050 | 0 |
+| No faults, 40 s | 93, 171 | 6,990 | 13 |
+
+The 13 were refusals with 429. A page of user IDs reserved memory for its `limit`, 32 MB, although it held under 200 IDs, so a
+node with a 512 MiB heap served only two at once. 3ed1e14 reserves by the size of the result.
