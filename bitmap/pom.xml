@@ -13,6 +13,7 @@
     <dependency>
       <groupId>org.roaringbitmap</groupId>
       <artifactId>RoaringBitmap</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

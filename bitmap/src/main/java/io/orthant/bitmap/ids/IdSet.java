@@ -74,19 +74,6 @@ public final class IdSet {
         return new Cursor().reset(bytes, 0, bytes.length);
     }
 
-    /** Returns the smallest interval that contains the set, which must not be empty. */
-    public IdInterval getBounds() {
-        Cursor cursor = openCursor();
-        if (!cursor.next()) {
-            throw new IllegalStateException("an empty set has no bounds");
-        }
-        long firstId = cursor.getBaseId() + cursor.getFirstValue();
-        while (cursor.position < cursor.end) {
-            cursor.next();
-        }
-        return new IdInterval(firstId, cursor.getBaseId() + cursor.getLastValue());
-    }
-
     /** Passes each ID to {@code action}, in ascending order. */
     public void forEach(LongConsumer action) {
         for (Cursor cursor = openCursor(); cursor.next(); ) {
@@ -101,24 +88,6 @@ public final class IdSet {
         return userIds;
     }
 
-    /** Returns the IDs inside {@code interval}, whose bounds need not be chunk bounds. */
-    public IdSet slice(IdInterval interval) {
-        Builder builder = new Builder();
-        for (Cursor cursor = openCursor(); cursor.next() && cursor.getBaseId() <= interval.lastId(); ) {
-            long lastId = cursor.getBaseId() + (CHUNK_SIZE - 1);
-            if (interval.contains(cursor.getBaseId()) && interval.contains(lastId)) {
-                builder.addChunk(cursor);
-            } else if (lastId >= interval.firstId()) {
-                cursor.forEachId(userId -> {
-                    if (interval.contains(userId)) {
-                        builder.add(userId);
-                    }
-                });
-            }
-        }
-        return builder.build();
-    }
-
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof IdSet set && Arrays.equals(bytes, set.bytes);
@@ -131,7 +100,7 @@ public final class IdSet {
 
     @Override
     public String toString() {
-        return cardinality <= 20 ? Arrays.toString(toArray()) : cardinality + " IDs in " + getBounds();
+        return cardinality <= 20 ? Arrays.toString(toArray()) : cardinality + " IDs";
     }
 
     /** Iterates over the non-empty chunks without allocating. A value is the low 16 bits of an ID. */
@@ -233,20 +202,6 @@ public final class IdSet {
             }
         }
 
-        /** Clears the bits of a chunk in any encoding in the 1,024 {@code words}. */
-        public void clearBits(long[] words) {
-            if (isArray()) {
-                for (int index = 0; index < cardinality; index++) {
-                    char value = getValue(index);
-                    words[value >>> 6] &= ~(1L << value);
-                }
-            } else {
-                for (int index = 0; index < WORD_COUNT; index++) {
-                    words[index] &= ~getWord(index);
-                }
-            }
-        }
-
         /** Passes each ID of this chunk to {@code action}, in ascending order. */
         public void forEachId(LongConsumer action) {
             long baseId = getBaseId();
@@ -304,28 +259,6 @@ public final class IdSet {
                 throw new IllegalArgumentException("truncated ID block at offset " + blockOffset, e);
             }
             return total;
-        }
-
-        private int getFirstValue() {
-            if (isArray()) {
-                return getValue(0);
-            }
-            int index = 0;
-            while (getWord(index) == 0) {
-                index++;
-            }
-            return index * Long.SIZE + Long.numberOfTrailingZeros(getWord(index));
-        }
-
-        private int getLastValue() {
-            if (isArray()) {
-                return getValue(cardinality - 1);
-            }
-            int index = WORD_COUNT - 1;
-            while (getWord(index) == 0) {
-                index--;
-            }
-            return index * Long.SIZE + Long.SIZE - 1 - Long.numberOfLeadingZeros(getWord(index));
         }
     }
 

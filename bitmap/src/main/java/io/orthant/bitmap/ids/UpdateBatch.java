@@ -243,11 +243,6 @@ public final class UpdateBatch {
             return tagLength;
         }
 
-        /** Returns the encoded size of the update's IDs. */
-        public int getIdByteCount() {
-            return end - idsOffset;
-        }
-
         /** Returns a shared cursor, rewound to before the update's first chunk and valid until {@link #next()}. */
         public IdSet.Cursor getIds() {
             return ids.reset(bytes, idsOffset, end);

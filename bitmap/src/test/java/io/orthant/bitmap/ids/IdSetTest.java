@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
-import io.orthant.bitmap.IdInterval;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -24,30 +23,12 @@ class IdSetTest {
             cursor.copyWords(words);
             fromWords.addChunk(cursor.getChunkIndex(), words);
             fromValues.addChunk(cursor.getChunkIndex(), values, cursor.copyValues(values));
-            cursor.clearBits(words);
-            assertArrayEquals(new long[IdSet.WORD_COUNT], words);
         }
 
         assertArrayEquals(expected, set.toArray());
         assertThat(fromWords.build()).isEqualTo(set);
         assertThat(fromValues.build()).isEqualTo(set);
         assertThat(IdSet.fromBytes(set.toBytes()).getCardinality()).isEqualTo(expected.length);
-    }
-
-    @Property(tries = 100)
-    void sliceKeepsExactlyTheIdsInside(@ForAll long seed) {
-        SplittableRandom random = new SplittableRandom(seed);
-        long[] ids = RandomIds.generateIds(random);
-        if (ids.length > 0) {
-            int first = random.nextInt(ids.length);
-            int last = random.nextInt(first, ids.length);
-            IdInterval interval = new IdInterval(ids[first], ids[last]);
-
-            IdSet slice = IdSet.of(ids).slice(interval);
-
-            assertArrayEquals(Arrays.copyOfRange(ids, first, last + 1), slice.toArray());
-            assertThat(slice.getBounds()).isEqualTo(interval);
-        }
     }
 
     @Test

@@ -52,7 +52,9 @@ class UpdateBatchTest {
                     IdInterval.ofHalfOpen(firstIds[index], index + 1 < parts.length ? firstIds[index + 1] : null);
             List<Update> expected = new ArrayList<>();
             for (Update update : updates) {
-                IdSet share = update.ids().slice(interval);
+                IdSet share = IdSet.of(Arrays.stream(update.ids().toArray())
+                        .filter(interval::contains)
+                        .toArray());
                 boolean createsTag = update.kind() == Kind.ADD && update.ids().isEmpty() && index == 0;
                 if (!share.isEmpty() || createsTag || update.kind() == Kind.CLEAR || update.kind() == Kind.DROP) {
                     expected.add(new Update(update.kind(), update.tag(), share));

@@ -76,9 +76,4 @@ public record LocalClusterOptions(
         return new LocalClusterOptions(
                 nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions, environment);
     }
-
-    public LocalClusterOptions withJvmOptions(List<String> options) {
-        return new LocalClusterOptions(
-                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, options, environment);
-    }
 }

@@ -235,7 +235,7 @@ class HttpServerTest {
     @Test
     void refusesAuditedRequestIfLogCannotBeWritten() throws IOException {
         Files.createDirectory(directory.resolve("audit.log"));
-        assertThat(exchange(formatPost("/download", CLOSE, ""))).contains("HTTP/1.1 500", "audit log");
+        assertThat(exchange(formatPost("/download", CLOSE, ""))).contains("HTTP/1.1 429", "audit log");
         assertThat(stream.readBlockCount).hasValue(0);
     }
 

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.orthant.bitmap.ids.PortableRoaring;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** The documented requests and responses, on three node processes. Tests that write use their own tags and IDs. */
 class ApiContractTest {
@@ -98,7 +100,9 @@ class ApiContractTest {
                 .isEmpty();
         byte[] bitmap = api.post("/v1/export", "{'expression': 'a', 'format': 'roaring64'}")
                 .body();
-        assertThat(PortableRoaring.decode(bitmap, true).toArray()).containsExactly(1, 2, 70000, Long.MAX_VALUE);
+        Roaring64NavigableMap exported = new Roaring64NavigableMap();
+        exported.deserializePortable(new DataInputStream(new ByteArrayInputStream(bitmap)));
+        assertThat(exported.toArray()).containsExactly(1, 2, 70000, Long.MAX_VALUE);
     }
 
     @Test

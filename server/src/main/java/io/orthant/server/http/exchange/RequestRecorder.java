@@ -57,7 +57,8 @@ public final class RequestRecorder {
         try {
             appendEvent(request, "started");
         } catch (IOException e) {
-            throw new OrthantException(ErrorCode.INTERNAL, "cannot write the audit log: " + e, e);
+            // Nothing was applied, and with this code clients try another node.
+            throw new OrthantException(ErrorCode.OVERLOADED, "this node cannot write its audit log: " + e, e);
         }
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.ids.PortableRoaring;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
@@ -22,8 +21,11 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.simulated.*;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -44,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Compares every kind of query with sorted sets, and checks its errors. */
 class QueryResultsTest {
@@ -312,7 +315,7 @@ class QueryResultsTest {
                         .lines()
                         .mapToLong(Long::parseLong)
                         .toArray()
-                : PortableRoaring.decode(output.toByteArray(), true).toArray();
+                : decodeRoaring(output.toByteArray());
     }
 
     private OrthantException awaitError(CompletableFuture<?> query, ErrorCode expectedCode) {
@@ -320,5 +323,15 @@ class QueryResultsTest {
         OrthantException error = OrthantException.from(query.exceptionNow());
         assertThat(error.getCode()).as(error.getDetail()).isEqualTo(expectedCode);
         return error;
+    }
+
+    private static long[] decodeRoaring(byte[] bytes) {
+        Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
+        try {
+            bitmap.deserializePortable(new DataInputStream(new ByteArrayInputStream(bytes)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bitmap.toArray();
     }
 }

@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.PortableRoaring;
 import io.orthant.server.coordinator.read.service.SelectService;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 class ExportEncoderTest {
     static Stream<IdSet> listAudiences() {
@@ -47,8 +49,10 @@ class ExportEncoderTest {
 
     @ParameterizedTest(name = "audience {index}")
     @MethodSource("listAudiences")
-    void roaringEqualsTheLibrarysEncoding(IdSet audience) {
-        assertThat(encode(new RoaringEncoder(), audience, audience)).isEqualTo(PortableRoaring.encode64(audience));
+    void roaringEqualsTheLibrarysEncoding(IdSet audience) throws IOException {
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        Roaring64NavigableMap.bitmapOf(audience.toArray()).serializePortable(new DataOutputStream(expected));
+        assertThat(encode(new RoaringEncoder(), audience, audience)).isEqualTo(expected.toByteArray());
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,21 +18,16 @@ import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
-class PortableRoaringTest {
+class RoaringReaderTest {
     @Property(tries = 60)
-    void agreesWithTheLibraryInBothDirections(@ForAll long seed, @ForAll boolean hasRuns) throws IOException {
+    void readsWhatTheLibraryWrites(@ForAll long seed, @ForAll boolean hasRuns) throws IOException {
         long[] ids = RandomIds.generateIds(new SplittableRandom(seed));
         Roaring64NavigableMap written = Roaring64NavigableMap.bitmapOf(ids);
         if (hasRuns) {
             written.runOptimize();
         }
-        Roaring64NavigableMap read = new Roaring64NavigableMap();
 
-        IdSet decoded = PortableRoaring.decode(serializeBitmap(written), true);
-        read.deserializePortable(new DataInputStream(new ByteArrayInputStream(PortableRoaring.encode64(decoded))));
-
-        assertThat(decoded).isEqualTo(IdSet.of(ids));
-        assertArrayEquals(ids, read.toArray());
+        assertThat(readBitmap(serializeBitmap(written), true)).isEqualTo(IdSet.of(ids));
     }
 
     @Test
@@ -53,7 +47,7 @@ class PortableRoaringTest {
             bytes[random.nextInt(Math.min(bytes.length, 80))] = (byte) random.nextInt();
             IdSet decoded;
             try {
-                decoded = PortableRoaring.decode(bytes, false);
+                decoded = readBitmap(bytes, false);
             } catch (InvalidRoaringException e) {
                 continue;
             }
@@ -71,9 +65,9 @@ class PortableRoaringTest {
         byte[] negativeId = serializeBitmap(Roaring64NavigableMap.bitmapOf(-1));
         byte[] valid = serializeBitmap(Roaring64NavigableMap.bitmapOf(1));
 
-        assertThatThrownBy(() -> PortableRoaring.decode(negativeId, true)).hasMessageContaining("2^63");
-        assertThatThrownBy(() -> PortableRoaring.decode(valid, false)).hasMessageContaining("portable 32-bit format");
-        assertThatThrownBy(() -> PortableRoaring.decode(Arrays.copyOfRange(valid, 12, valid.length), true))
+        assertThatThrownBy(() -> readBitmap(negativeId, true)).hasMessageContaining("2^63");
+        assertThatThrownBy(() -> readBitmap(valid, false)).hasMessageContaining("portable 32-bit format");
+        assertThatThrownBy(() -> readBitmap(Arrays.copyOfRange(valid, 12, valid.length), true))
                 .hasMessageContaining("looks like the 32-bit format");
     }
 
@@ -81,5 +75,13 @@ class PortableRoaringTest {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         bitmap.serializePortable(new DataOutputStream(bytes));
         return bytes.toByteArray();
+    }
+
+    private static IdSet readBitmap(byte[] bytes, boolean is64Bit) throws IOException {
+        RoaringReader reader = new RoaringReader(new ByteArrayInputStream(bytes));
+        reader.beginBitmap(is64Bit);
+        IdSet.Builder builder = new IdSet.Builder();
+        while (reader.readChunk(builder)) {}
+        return builder.build();
     }
 }
