@@ -1,0 +1,73 @@
+# Code and design review
+
+A model that had written none of the code read the consensus core, the server, the bitmap module, both clients, the console's
+requests and the Kafka ingest, and then every warning and option. The simulator already covered the protocols, so the
+findings lie where it does not look: inputs, memory, and the paths around a restore. No error was found in Raft, the read
+rules, the tiling, the Roaring reader and writer, or the ordering of fsyncs. That is a result of reading, not a proof; the
+libraries' behavior was judged from the model's knowledge of them, except where a row says *reproduced*.
+
+*Reproduced* means that the fault was observed on a real node before the fix. The others were found by reading.
+
+## Wrong answers and lost data
+
+| Finding | Fix | Test |
+|---|---|---|
+| `orthant import` ended silently at a damaged header of a later gzip member: 2 of 4 IDs, exit status 0. The server had already fixed this for itself. *Reproduced* | Both use one class. Writing its test showed that the server's check passed a damaged member of equal size, so it compares the CRC too | `ImportReadersTest`, `DataCommandsTest` |
+| `orthant import day1.csv day2.csv` loaded the files in parallel, and a remove was lost: 500,000 users for 499,999. The docs advised `--parallelism 1`. *Reproduced* | Files apply in order if any may remove | `DataCommandsTest` |
+| A replace from a gzip of nothing emptied the tag; the guard counted compressed bytes. *Reproduced* | The guard reads the content, and refuses blank text too | `ImportTest` |
+| The clients and the console sent save, drop and delete without a producer. A delayed delete could undo a later add, and a repeated `save a = NOT a` applied twice | They send one, and fail over like updates | `OrthantClientTest`, `console.test.js` |
+| An import went on after its client had left, and the command line repeats failed imports. The old attempt could undo later writes | A node stops at the disconnect, and an import takes a producer whose later attempt fences the earlier | `ImportTest` |
+| During a restore, and for good after an interrupted one, the cluster answered partial counts. The docs asked to keep analysts away | Data requests get 503 until the restore has passed its comparison | `BackupTest` |
+| A Kafka group that was pointed at a restored cluster skipped all records between the backup and its offsets | Commits name the cluster, and a mismatch is an error | `KafkaIngestTest` |
+| `init` founded a second cluster if all seeds were down. The docs warned of it | Every seed must answer | `MembershipTest` |
+| `--accept-data-loss` acted for the life of the process, and at every start if it stayed in a unit file. It had no test | It takes today's date and acts for 15 minutes | `ReplicaHostTest` |
+
+The restore's refusal is 503, not the more natural 409: the Kafka ingest reads 409 as "already applied" and would commit.
+
+Fencing an import costs up to four producers per command and range. Stable producer IDs would cost nothing, but two commands
+at once would then discard each other's batches as duplicates.
+
+## Unbounded memory
+
+An entry that exhausts the heap does so on every replica, and again at each replay. So these were ways to lose a range.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A pattern opened one cursor per tag and occurrence. With 60,000 tags and a 512 MiB heap, saving `ANY(t*) AND ANY(t*) ...` (40 times) ended the node, and ended it again at its restart. *Reproduced* | An evaluation has a limited number of cursors, and streams wider patterns | The `bitmap` module's tests |
+| A save counted as 0 bytes, although it adds a whole audience to the delta | It is admitted like a bulk write, one at a time per range | `ReplicaHostTest` |
+| Producer tables had a limit per range only: 100,000 entries of about 160 bytes, times 400 ranges. An idle range never expired its entries | A limit per node, and an entry that advances the range's clock | `ReplicaHostTest` |
+| From a heap of about 12 GiB, the unsaved entries could exceed the 2 GiB of the log batch in which a start rewrites them | The budget ends at that of a 4 GiB heap | `ReplicaHostTest`, for the budget only |
+| The last evaluation task of each range kept its replica reachable, so the files of a moved range stayed on disk | Finished tasks are dropped | |
+
+## Leaks
+
+| Finding | Fix | Test |
+|---|---|---|
+| The `count` role could use any multiple of 65,536 as a bound. A hashed ID is alone in such an interval, so its tags were readable | Only range bounds | `SecurityTest` |
+| The audit log cut values at 4,096 characters, so leading spaces hid what was exported | It keeps whole values | `SecurityTest` |
+| Data files and the audit log followed the umask, so they were world-readable in a directory that the operator had created | `PrivateFiles` creates them | `DirectoryDiskTest`, `AuditLogTest` |
+
+## Design
+
+| Finding | Change |
+|---|---|
+| Private directories, directory fsync, CRC-32C, SHA-256 and the choice of epoll were each written two to four times | `PrivateFiles`, `Checksums`, `Sockets` |
+| `PortableRoaring`, parts of `IdSet` and about ten accessors had no caller outside tests. Three export tests used that class, not the library, as their oracle | Deleted; the tests use the library |
+| About 15 system properties were left from tuning. One changed the container threshold, on which the replicas' digests depend | Constants |
+| Nothing kept a stored format from changing | `DataDirectoryTest` opens an archived directory, and `FormatVersionTest` pins the record layouts |
+
+Left as they are:
+
+- Reads, writes and the controller each detect failed nodes, at about 10 ms, 100 ms and 3 s. They share little but the idea,
+  and each was tuned by measurement.
+- The Java client repeats the tag name rules and a decimal formatter, since it runs on Java 17 without the `bitmap` module.
+- `ReplicaHost` has about 500 lines: it both starts the replicas and creates and deletes them.
+
+## Known limits
+
+- Nodes learn of a restore through the controller, so for up to two seconds after its start others still serve.
+- A save is not limited in CPU time. One with 1,024 wide patterns occupies its ranges for long, also at a replay.
+- If the first three hosts of `deploy/cluster` all lose their disks, its `start` can begin to found a second cluster on them.
+  That cluster never becomes ready while other hosts are listed, but their data directories must then be emptied again.
+- On a file system without birth times the JDK reports the modification time instead, so each restart looks like a copy.
+  That costs availability, not data.
