@@ -18,6 +18,9 @@ final class SeedRun {
 
     private static final long MAX_AVAILABILITY_LATENCY_NANOS = 5_000_000;
 
+    /** An election, and the second after which a node has persisted what it heard. */
+    private static final Duration WITNESS_DELAY = Duration.ofMillis(2500);
+
     private final RunStatistics statistics;
     private final long maxLatencyNanos;
     private final SimulatedCluster.Settings settings;
@@ -156,6 +159,10 @@ final class SeedRun {
         }
         if (hasLaggard) {
             simulation.getNetwork().isolateNode(laggard.getNodeId());
+            if (!loss.hasLocalEvidence) {
+                // Followers do not hear from each other, so until an election a lagging leader is the only witness.
+                simulation.runFor(WITNESS_DELAY);
+            }
         }
         runForUpTo(3);
         tracePhase(loss + " on " + victim + (hasLaggard ? " while " + laggard + " lags" : ""));
