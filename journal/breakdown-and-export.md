@@ -39,3 +39,10 @@ The 64-bit Roaring format puts the number of buckets first, and each bucket's ca
 It costs three evaluations of the audience (count, summary, data), and a fourth for more than 16,384 chunks, where the
 summary is not kept. The encoder compares each chunk with the summary. So a range that was pinned again at a newer
 version is fine if its cardinalities are the same, and otherwise the stream fails; it is never malformed.
+
+## Measured
+
+On the idle `local` profile (32 cores, 2^26 users, 69 ranges), through `curl`, for an audience of 35 million users: the
+top 20 of 60,000 tags took 1.18, 0.92 and 0.84 s in three successive requests; the export took 1.12 s as text (311 MB)
+and 0.23 s as Roaring. With 2^24 users on three nodes with 512 MiB heaps, 300 concurrent exports, 30 of them stalled,
+used at most 265 MB of heap, with no failure and no wrong size; that machine was too busy for latencies to mean anything.

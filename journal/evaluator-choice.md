@@ -24,6 +24,23 @@ when that is idle.
 
 Balance alone did not end the saturation; the next causes are in [hedging.md](hedging.md) and [fan-out.md](fan-out.md).
 
+## Where it does not help
+
+On the `local` profile nine nodes share the same 32 cores, so moving work frees nothing. Two rounds of 8 s at 1,000
+counts/s with the update stream, on a host that was saturated and noisy; answers not checked:
+
+| p50 / p99, ms | Round 1 | Round 2 |
+|---|---|---|
+| balanced | 1,550 / 2,001 | 513 / 772 |
+| leaders only | 258 / 710 | 350 / 582 |
+| leaders only, hedging off | failed requests | 150 / 343 |
+| leaders only, all counts forwarded to one coordinator | 4,641 / 6,131 | 530 / 821 |
+
+In round 1 the nodes got only 17 to 19 cores during the last two rows. Larger batches from one coordinator gained nothing.
+Balancing and hedging both seem to cost throughput in this kind of overload. So a follower must now be 0.1 less busy than
+the leader, utilization is smoothed over two windows, and hedges of responsive nodes drop from 5% to 0.5% of the requests
+while the median reply takes over 30 ms. The effect of these three changes has not been measured.
+
 ## Rule F on a healthy range
 
 A follower's evaluation fails if both other replicas learn of a commit, and attest, after it has taken its version. With

@@ -12,7 +12,8 @@ evaluations on followers. But a burst or an overload also makes nodes late, and 
   plus 20 ms. If it loses that race it is avoided for 100 ms, doubling up to 6.4 s.
 - **Silence is measured in observed time**, which advances by at most 4 ms per timer tick. Otherwise a coordinator that
   wakes from its own pause would suspect everyone.
-- **Tokens** limit hedges of nodes that still respond to 5% of the evaluating requests.
+- **Tokens** limit hedges of nodes that still respond to 5% of the evaluating requests, and to 0.5% in overload
+  (see [evaluator-choice.md](evaluator-choice.md)).
 - Under rule F only the follower with the highest commit index can answer while the leader is paused. The coordinator
   remembers which one that was.
 
@@ -32,8 +33,8 @@ had a p99 of 306 ms at 45 s and 126 ms at 110 s. Only large differences mean any
 
    | 1,000 counts/s | Rounds with a second pass | Round, ms | p50 / p90 / p99, ms |
    |---|---|---|---|
-   | before, at about 4 minutes after the start | 85% | 134 | 204 / 341 / 455 |
-   | after (also with a new in-memory delta) | 27% | 29 | 48 / 82 / 126 |
+   | before, warm | 85% | 134 | 204 / 341 / 455 |
+   | after (also with faster storage code) | 27% | 29 | 48 / 82 / 126 |
    | after, hedging off | 3% | 36 | 63 / 288 / 453 |
 
    The last row refuted the guess that hedging does only harm when nothing has failed: with 27 JVMs, one is often

@@ -1,5 +1,7 @@
 package io.orthant.bitmap;
 
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,8 @@ public record IdInterval(long firstId, long lastId) {
     /** A chunk holds 2^16 consecutive IDs, and range bounds are chunk bounds. */
     public static final int CHUNK_BITS = 16;
 
+    private static final int MAX_DESCRIBED_COUNT = 4;
+
     public IdInterval {
         if (firstId < 0 || lastId < firstId - 1) {
             throw new IllegalArgumentException("invalid ID interval: firstId=" + firstId + ", lastId=" + lastId);
@@ -21,6 +25,16 @@ public record IdInterval(long firstId, long lastId) {
     /** Converts the half-open bounds of the public API; a null {@code toId} means no upper bound. */
     public static IdInterval ofHalfOpen(long fromId, @Nullable Long toId) {
         return new IdInterval(fromId, toId == null ? Long.MAX_VALUE : toId - 1);
+    }
+
+    /** Returns the first few of {@code intervals} as text for an error message. */
+    public static String describeAll(List<IdInterval> intervals) {
+        int otherCount = intervals.size() - MAX_DESCRIBED_COUNT;
+        return intervals.stream()
+                        .limit(MAX_DESCRIBED_COUNT)
+                        .map(IdInterval::toString)
+                        .collect(Collectors.joining(", "))
+                + (otherCount > 0 ? " and " + otherCount + " more" : "");
     }
 
     /** Returns the exclusive upper bound, or null if there is none. */

@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 
 /**
  * The deadline and cancellation of one request, and the means to run its steps. Only the event loop may call it.
@@ -33,9 +32,6 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
     /** What all requests of a node share. */
     record Services(
             Environment environment, Transport transport, ClusterView view, RpcClient rpc, Dispatcher dispatcher) {}
-
-    /** Names at most this many ranges in the text of an error; {@code failed_ranges} has all. */
-    private static final int MAX_DESCRIBED_RANGE_COUNT = 4;
 
     long getNanoTime() {
         return services.environment().loop().getNanoTime();
@@ -116,15 +112,9 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
             return createTimeout();
         }
         List<IdInterval> intervals = result.unavailableIntervals();
-        String described = intervals.stream()
-                .limit(MAX_DESCRIBED_RANGE_COUNT)
-                .map(IdInterval::toString)
-                .collect(Collectors.joining(", "));
-        int otherCount = intervals.size() - MAX_DESCRIBED_RANGE_COUNT;
         return new OrthantException(
                 ErrorCode.RANGE_UNAVAILABLE,
-                "no majority of replicas is reachable for user IDs " + described
-                        + (otherCount > 0 ? " and " + otherCount + " more ranges" : ""),
+                "no majority of replicas is reachable for user IDs " + IdInterval.describeAll(intervals),
                 toFailedRanges(intervals));
     }
 

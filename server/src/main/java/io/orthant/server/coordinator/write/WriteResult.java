@@ -6,7 +6,6 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * The end state of a request. It is durable everywhere outside {@code failures}.
@@ -27,9 +26,6 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
 
     /** @param mayApply false only if every attempt was certainly not sent or was refused */
     public record Failure(IdInterval interval, Cause cause, boolean mayApply) {}
-
-    /** Keeps {@code detail} readable; {@code failed_ranges} lists them all. */
-    private static final int MAX_DESCRIBED_FAILURES = 5;
 
     static WriteResult ofRejection(IdInterval interval, Cause cause) {
         return new WriteResult(0, false, List.of(new Failure(interval, cause, false)));
@@ -66,12 +62,9 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
                         failure.interval().getToId(),
                         failure.mayApply() ? FailedRange.Outcome.UNKNOWN : FailedRange.Outcome.REJECTED))
                 .toList();
-        String location = failures.stream()
-                        .limit(MAX_DESCRIBED_FAILURES)
-                        .map(failure -> failure.interval().toString())
-                        .collect(Collectors.joining(", "))
-                + (failures.size() > MAX_DESCRIBED_FAILURES ? ", ..." : "")
-                + "; the request is durable outside failed_ranges";
+        String location =
+                IdInterval.describeAll(failures.stream().map(Failure::interval).toList())
+                        + "; the request is durable outside failed_ranges";
         return hasCause(Cause.UNAVAILABLE)
                 ? new OrthantException(
                         ErrorCode.RANGE_UNAVAILABLE, "no leader with a majority for IDs " + location, failedRanges)

@@ -308,7 +308,7 @@ class QueryResultsTest {
             if (output.size() == 0) {
                 afterFirstBlock.run();
             }
-            output.write(block.array(), block.position(), block.remaining());
+            output.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
         }
         return format == ExportFormat.TEXT
                 ? output.toString(StandardCharsets.US_ASCII)

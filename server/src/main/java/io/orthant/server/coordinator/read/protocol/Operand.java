@@ -12,21 +12,10 @@ public record Operand(String name, boolean isPrefix) {
     public static List<Operand> listAll(List<Expression> expressions) {
         Set<Operand> operands = new LinkedHashSet<>();
         for (Expression expression : expressions) {
-            collectOperands(expression, operands);
+            expression.listTags().forEach(name -> operands.add(new Operand(name, false)));
+            expression.listPrefixes().forEach(prefix -> operands.add(new Operand(prefix, true)));
         }
         return List.copyOf(operands);
-    }
-
-    private static void collectOperands(Expression expression, Set<Operand> operands) {
-        switch (expression) {
-            case Expression.Tag tag -> operands.add(new Operand(tag.name(), false));
-            case Expression.Pattern pattern -> operands.add(new Operand(pattern.prefix(), true));
-            default -> {
-                for (Expression child : expression.getChildren()) {
-                    collectOperands(child, operands);
-                }
-            }
-        }
     }
 
     /** Returns an expression whose only operand is this one. */

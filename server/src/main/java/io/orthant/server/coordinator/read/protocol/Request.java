@@ -25,7 +25,7 @@ public sealed interface Request {
     /**
      * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
      *
-     * @param isForwarded whether the receiver delegates slices of {@code scope} in turn, instead of asking the replicas
+     * @param isForwarded whether the receiver may delegate slices of {@code scope} in turn
      * @param width the number of delegates over which the sender assumes that requests for this scope are spread
      */
     record Delegate(List<Job> jobs, Scope scope, boolean isForwarded, int width) implements Request {}

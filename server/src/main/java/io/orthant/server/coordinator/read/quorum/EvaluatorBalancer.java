@@ -30,6 +30,9 @@ final class EvaluatorBalancer {
     /** Above the noise of a measurement window. */
     private static final double MARGIN = 0.05;
 
+    /** Without a bias, noise scatters the ranges of equally busy nodes over their followers, which costs cache hits. */
+    private static final double LEADER_BIAS = 0.1;
+
     /** Moving a half of the difference would equalize two nodes, but several nodes may choose the same target. */
     private static final double GAIN = 0.3;
 
@@ -107,10 +110,16 @@ final class EvaluatorBalancer {
             return current;
         }
         String best = current;
+        double bestCost = currentShare + (current.equals(leader) ? 0 : LEADER_BIAS);
+        double currentCost = bestCost;
         for (Member voter : route.descriptor().configuration().getVoters()) {
-            best = getBusyShare(voter.nodeId(), now) < getBusyShare(best, now) ? voter.nodeId() : best;
+            double cost = getBusyShare(voter.nodeId(), now) + (voter.nodeId().equals(leader) ? 0 : LEADER_BIAS);
+            if (cost < bestCost) {
+                best = voter.nodeId();
+                bestCost = cost;
+            }
         }
-        double difference = currentShare - getBusyShare(best, now);
+        double difference = currentCost - bestCost;
         return difference > rangeShare + MARGIN && random.nextDouble() < GAIN * difference / currentShare
                 ? best
                 : current;

@@ -22,6 +22,11 @@ public final class HedgePolicy {
     /** Hedges add at most this share to the load of nodes that still respond, so they cannot feed an overload. */
     private static final double TOKENS_PER_REQUEST = 0.05;
 
+    /** When the median node takes this long, every node has a queue, and a hedge mostly lengthens another one. */
+    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(30);
+
+    private static final double OVERLOAD_TOKENS_PER_REQUEST = 0.005;
+
     /** Covers the requests that are in flight to a node when it fails, several times over. */
     private static final double MAX_TOKENS = 16;
 
@@ -85,7 +90,8 @@ public final class HedgePolicy {
             attempts.add(attempt);
             if (isExpensive) {
                 expensiveCount++;
-                tokens = Math.min(MAX_TOKENS, tokens + TOKENS_PER_REQUEST);
+                double earned = typicalNanos > OVERLOAD_NANOS ? OVERLOAD_TOKENS_PER_REQUEST : TOKENS_PER_REQUEST;
+                tokens = Math.min(MAX_TOKENS, tokens + earned);
             }
             attempt.call = rpc.sendRequest(nodeId, request, batch.getDeadlineNanos(), response -> {
                 attempt.call = null;

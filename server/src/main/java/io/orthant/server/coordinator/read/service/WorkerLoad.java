@@ -39,7 +39,9 @@ final class WorkerLoad {
     int getBusyPermille() {
         long elapsedNanos = loop.getNanoTime() - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
-            busyPermille = (int) Math.min(1_000, busyNanos.sumThenReset() * 1_000 / workerCount / elapsedNanos);
+            int sample = (int) Math.min(1_000, busyNanos.sumThenReset() * 1_000 / workerCount / elapsedNanos);
+            // Batches arrive in bursts, so one window is noisy; after an idle period the old value means nothing.
+            busyPermille = elapsedNanos > 2 * WINDOW_NANOS ? sample : (busyPermille + sample) / 2;
             windowStartNanos += elapsedNanos;
         }
         return busyPermille;
