@@ -33,11 +33,11 @@ An entry that exhausts the heap does so on every replica, and again at each repl
 
 | Finding | Fix | Test |
 |---|---|---|
-| A pattern opened one cursor per tag and occurrence. With 60,000 tags and a 512 MiB heap, saving `ANY(t*) AND ANY(t*) ...` (40 times) ended the node, and ended it again at its restart. *Reproduced* | An evaluation has a limited number of cursors, and streams wider patterns | The `bitmap` module's tests |
+| A pattern opened one cursor per tag and occurrence. With 60,000 tags and a 512 MiB heap, saving `ANY(t*) AND ANY(t*) ...` (40 times) ended the node, and ended it again at its restart. *Reproduced* | An evaluation has a limited number of cursors, and streams wider patterns | `WidePatternTest` |
 | A save counted as 0 bytes, although it adds a whole audience to the delta | It is admitted like a bulk write, one at a time per range | `ReplicaHostTest` |
 | Producer tables had a limit per range only: 100,000 entries of about 160 bytes, times 400 ranges. An idle range never expired its entries | A limit per node, and an entry that advances the range's clock | `ReplicaHostTest` |
 | From a heap of about 12 GiB, the unsaved entries could exceed the 2 GiB of the log batch in which a start rewrites them | The budget ends at that of a 4 GiB heap | `ReplicaHostTest`, for the budget only |
-| The last evaluation task of each range kept its replica reachable, so the files of a moved range stayed on disk | Finished tasks are dropped | |
+| The last evaluation task of each range kept its replica reachable, so the files of a moved range stayed on disk | Finished tasks are dropped | `MoveScenarioTest` |
 
 ## Leaks
 

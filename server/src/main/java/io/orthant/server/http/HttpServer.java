@@ -10,11 +10,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -35,6 +30,7 @@ import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.MemoryBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Sockets;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.NodeSecurity;
@@ -132,10 +128,10 @@ public final class HttpServer implements AutoCloseable {
         EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
                 new DefaultThreadFactory("http", true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                Sockets.createHandlerFactory());
         ChannelFuture binding = new ServerBootstrap()
                 .group(threads)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(Sockets.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ConnectionInitializer(tls, dispatcher, metrics))
                 .bind(address)

@@ -266,8 +266,8 @@ final class Membership {
         } else {
             check.silentSeeds.forEach(this::requestJoin);
             environment.loop().schedule(MIN_JOIN_PERIOD_NANOS, () -> {
-                if (seedCheck != null && seedCheck.result.equals(check.result)) {
-                    advanceSeedCheck(seedCheck);
+                if (!check.result.isDone()) {
+                    advanceSeedCheck(check);
                 }
             });
         }

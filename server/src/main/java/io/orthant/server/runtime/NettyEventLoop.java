@@ -2,9 +2,6 @@ package io.orthant.server.runtime;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -26,7 +23,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         ioLoop = new SingleThreadIoEventLoop(
                 null,
                 new DefaultThreadFactory("orthant-loop"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+                Sockets.createHandlerFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);

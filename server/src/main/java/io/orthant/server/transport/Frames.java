@@ -5,8 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.TooLongFrameException;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import io.orthant.server.codec.Checksums;
 import org.jspecify.annotations.Nullable;
 
 /** A frame is the length of its body, the CRC32C of its body, and the body: a kind byte and the payload. */
@@ -64,10 +63,6 @@ final class Frames {
     }
 
     private static int computeChecksum(ByteBuf body) {
-        CRC32C checksum = new CRC32C();
-        for (ByteBuffer part : body.nioBuffers()) {
-            checksum.update(part);
-        }
-        return (int) checksum.getValue();
+        return Checksums.computeCrc32c(body.nioBuffers());
     }
 }

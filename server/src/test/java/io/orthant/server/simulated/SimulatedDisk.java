@@ -62,8 +62,6 @@ public final class SimulatedDisk {
     private long syncLatencyNanos = 300_000;
     private boolean failsNextSync;
     private int operationsUntilPowerLoss;
-    private long writtenBytes;
-    private long syncCount;
 
     SimulatedDisk(SplittableRandom random) {
         this.random = random;
@@ -75,14 +73,6 @@ public final class SimulatedDisk {
 
     public int getFileSize(String name) {
         return files.get(name).size;
-    }
-
-    public long getWrittenBytes() {
-        return writtenBytes;
-    }
-
-    public long getSyncCount() {
-        return syncCount;
     }
 
     /** A write that exceeds the free bytes fails after a partial write. Deleting a file frees its bytes. */
@@ -299,7 +289,6 @@ public final class SimulatedDisk {
                 source.get(inode.bytes, inode.size, length);
                 inode.size += length;
                 freeBytes -= length;
-                writtenBytes += length;
                 if (source.hasRemaining()) {
                     throw new InjectedIoException("No space left on device");
                 }
@@ -314,7 +303,6 @@ public final class SimulatedDisk {
                     tearTail(inode);
                     throw new InjectedIoException("Input/output error");
                 }
-                syncCount++;
                 inode.syncedSize = inode.size;
                 if (!isNameSynced) {
                     isNameSynced = true;

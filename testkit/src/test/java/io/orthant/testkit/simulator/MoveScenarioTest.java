@@ -15,6 +15,7 @@ import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaMessages;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.Write;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,18 @@ class MoveScenarioTest {
         scenario.move(0, "n4", "n3");
         scenario.cluster.waitUntilRecovered();
         assertThat(scenario.getNode("n3").findReplica(0).attest().replicaId()).isGreaterThan(oldReplicaId);
+    }
+
+    @Test
+    void nothingKeepsARemovedReplicaAndItsFilesReachable() {
+        WeakReference<LocalReplica> removed = new WeakReference<>(leader.findReplica(0));
+        scenario.count(IdInterval.ALL);
+        scenario.move(0, "n1", "n4");
+        scenario.runForMillis(10_000);
+
+        System.gc();
+
+        assertThat(removed.get()).isNull();
     }
 
     @Test

@@ -22,7 +22,7 @@ final class AdmissionControl {
 
     private static final long OVERLOAD_LATENCY_NANOS = MILLISECONDS.toNanos(400);
 
-    /** The mean latency in overload; it puts p99 near the 250 ms of target T4. */
+    /** The mean latency in overload; it puts p99 near 250 ms. */
     private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(150);
 
     private int limit = MAX_LIMIT;

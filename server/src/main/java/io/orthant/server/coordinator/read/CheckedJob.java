@@ -34,7 +34,7 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
 
     private static final int MAX_CHEAP_TEXT_LENGTH = 8 << 10;
 
-    /** Near matches are a courtesy: they cover a few tags, come from a few ranges, and do not delay the error much. */
+    /** Near matches are optional: they cover a few tags, come from a few ranges, and do not delay the error much. */
     private static final int MAX_DESCRIBED_OPERAND_COUNT = 5;
 
     private static final int MAX_SUGGESTING_RANGE_COUNT = 64;

@@ -124,13 +124,6 @@ final class ReadCluster {
         simulation.awaitResult(startAdd(nodes.getFirst(), tag, userIds));
     }
 
-    double sumCounter(String name) {
-        return nodes.stream()
-                .mapToDouble(node ->
-                        node.process().getEnvironment().metrics().counter(name).count())
-                .sum();
-    }
-
     private TestNode startNode(SimulatedMachine machine) {
         SimulatedProcess process = machine.startProcess(512L << 20, new SimpleMeterRegistry());
         Environment environment = process.getEnvironment();

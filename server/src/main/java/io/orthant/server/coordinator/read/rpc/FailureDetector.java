@@ -18,7 +18,7 @@ import java.util.Map;
  * <em>down</em> when it has been silent for so long that queries should fail instead of waiting.
  */
 public final class FailureDetector {
-    /** Above the round trip of a loaded VM network (p50 1.6 ms); the maximum leaves T2 time for the hedge. */
+    /** Above the round trip of a loaded VM network (p50 1.6 ms); the maximum leaves time to hedge within 100 ms. */
     private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(6);
 
     private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(32);

@@ -27,10 +27,6 @@ public final class RpcServer {
             this.deadlineNanos = deadlineNanos;
         }
 
-        public String getSenderNodeId() {
-            return key.senderNodeId();
-        }
-
         public long getDeadlineNanos() {
             return deadlineNanos;
         }
