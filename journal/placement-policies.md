@@ -57,7 +57,7 @@ numbers of operations are. No request failed and no answer was wrong in either.
 |---|---|---|
 | Balancing moves until 12 nodes had settled | 150 | 57 |
 | Leadership transfers until then | 181 | 55 |
-| Busiest node's CPU / median, 35 to 50 s after the skew began (T8: 1.5) | 1.06 | 1.03 |
+| Busiest node's CPU / median, 35 to 50 s after the skew began (target: 1.5) | 1.06 | 1.03 |
 | The same on 12 nodes | 1.11 | 1.12 |
 
 Several changes went in together, so their separate gains on real processes are unknown: cost by size, a write window of

@@ -52,9 +52,9 @@ class CountsUnderFaultsTest {
     void countsStayFreshAndDoNotWaitForAnElection(FanOut fanOut, Fault fault) {
         startCluster(Long.getLong("seed", 1), fanOut);
 
-        TestNode victim = cluster.nodes.getFirst();
-        assertThat(cluster.listRanges()).map(RangeInfo::leaderNodeId).contains(victim.getNodeId());
-        checkFault(fault, victim);
+        TestNode faultyNode = cluster.nodes.getFirst();
+        assertThat(cluster.listRanges()).map(RangeInfo::leaderNodeId).contains(faultyNode.getNodeId());
+        checkFault(fault, faultyNode);
     }
 
     @ParameterizedTest
@@ -89,10 +89,11 @@ class CountsUnderFaultsTest {
         checkFault(fault, cluster.getNode(nodeId));
     }
 
-    private void checkFault(Fault fault, TestNode victim) {
-        entryNodes = cluster.nodes.stream().filter(node -> !node.equals(victim)).toList();
+    private void checkFault(Fault fault, TestNode faultyNode) {
+        entryNodes =
+                cluster.nodes.stream().filter(node -> !node.equals(faultyNode)).toList();
         runLoad(Duration.ofMillis(300), () -> true);
-        simulation.schedule(MILLISECONDS.toNanos(50), () -> injectFault(fault, victim));
+        simulation.schedule(MILLISECONDS.toNanos(50), () -> injectFault(fault, faultyNode));
         runLoad(Duration.ofSeconds(2), () -> true);
         assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(100));
     }
@@ -104,17 +105,17 @@ class CountsUnderFaultsTest {
         cluster.addUsers("a");
     }
 
-    private void injectFault(Fault fault, TestNode victim) {
+    private void injectFault(Fault fault, TestNode faultyNode) {
         switch (fault) {
-            case PAUSE -> victim.process().pause();
-            case KILL -> victim.machine().killProcess();
-            case CUT -> simulation.getNetwork().isolateNode(victim.getNodeId());
+            case PAUSE -> faultyNode.process().pause();
+            case KILL -> faultyNode.machine().killProcess();
+            case CUT -> simulation.getNetwork().isolateNode(faultyNode.getNodeId());
             case SLOW_NETWORK ->
                 simulation
                         .getNetwork()
-                        .setInterceptor(
-                                (sender, _, _) -> sender.equals(victim.getNodeId()) ? MILLISECONDS.toNanos(150) : 0);
-            case SLOW_WORKERS -> victim.machine().setMaxWorkerDelayNanos(MILLISECONDS.toNanos(400));
+                        .setInterceptor((sender, _, _) ->
+                                sender.equals(faultyNode.getNodeId()) ? MILLISECONDS.toNanos(150) : 0);
+            case SLOW_WORKERS -> faultyNode.machine().setMaxWorkerDelayNanos(MILLISECONDS.toNanos(400));
         }
     }
 

@@ -165,8 +165,8 @@ class QueryResultsTest {
         addUsers("a", 1, RANGE_SIZE);
         addUsers("b", RANGE_SIZE);
         addUsers("c", 2 * RANGE_SIZE);
-        List<String> victims = cluster.listRanges().get(1).getVoterNodeIds().subList(0, 2);
-        for (String nodeId : victims) {
+        List<String> faultyNodes = cluster.listRanges().get(1).getVoterNodeIds().subList(0, 2);
+        for (String nodeId : faultyNodes) {
             if (isKilled) {
                 cluster.getNode(nodeId).machine().killProcess();
             } else {
@@ -181,10 +181,10 @@ class QueryResultsTest {
                 .isEqualTo(new CountResponse(1, List.of("b")));
 
         if (isKilled) {
-            cluster.restartNode(victims.getFirst());
+            cluster.restartNode(faultyNodes.getFirst());
             simulation.runFor(Duration.ofSeconds(5));
         } else {
-            cluster.getNode(victims.getFirst()).process().resume();
+            cluster.getNode(faultyNodes.getFirst()).process().resume();
         }
         assertThat(simulation.awaitResult(queries.count("a", EVERYWHERE)).count())
                 .isEqualTo(2);
@@ -228,11 +228,11 @@ class QueryResultsTest {
     @Test
     void breakdownRestartsWhenANodeOfItsTreePauses() {
         addUsers("a", 1, RANGE_SIZE, 2 * RANGE_SIZE);
-        ReadCluster.TestNode victim =
+        ReadCluster.TestNode faultyNode =
                 cluster.getNode(cluster.listRanges().get(1).leaderNodeId());
         simulation.getNetwork().setObserver((_, _, _, message, _) -> {
             if (message instanceof Message.Call call && call.request() instanceof Request.CountTags) {
-                victim.process().pause();
+                faultyNode.process().pause();
             }
         });
         assertThat(simulation
