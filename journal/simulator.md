@@ -24,24 +24,25 @@ The aim was 50 ms. The profile is now flat, with the codec at 25%.
 
 - A random subset of the faults per seed, with faults aimed at the moment after an acknowledgement or a random message.
 - At first a node lost its state while all others were current. That hardly tests anything, since the others outvote it.
-  Now a third node lags beforehand and is then left alone with the victim. Together with network latencies of up to 40 ms,
+  Now a third node lags beforehand and is then left alone with the target. Together with network latencies of up to 40 ms,
   this moved the first failing seed for `no-rollback-evidence` from 437 to 8 and for `no-term-check` from 322 to 60, and
-  it exposed the one real safety bug below. `no-copy-detection` and `vote-twice` had survived 600 seeds before.
+  it exposed the safety bugs below. `no-copy-detection` and `vote-twice` had survived 600 seeds before.
 
 ## Bugs in the product
 
 | Frequency | Effect | Cause | Fix |
 |---|---|---|---|
 | 1 in 4,000 | **Two replicas commit different entries**, so acknowledged writes can be lost | A deposed leader was in contact with a rolled-back replica. A delayed response from before the rollback carried no recovery nonce, which the leader took for the end of the recovery, so it committed with that replica | Such a response is ignored until the recovery is confirmed |
+| 1 in over 100,000 | **A stale count** | A leader acknowledged a write on its own last batch, which held the commit index, and lost power. That batch was then damaged, which looks like a torn tail, and no peer had heard of it. The node and a lagging follower satisfied rule F | After a restart a replica attests its last log index until that commits or is truncated |
 | 1 in 5,000 | Range without a quorum | A new replica reported the end of its recovery before that was durable, was promoted, lost power, and was a recovering voter | It reports after the fsync |
 | 1 in 5,000 | Follower never catches up | An overwritten log entry gave the new leader's replica ID to another node, which received all replies | Replies go to the sender |
 | 1 in 3,000 | The same | That fix itself: it forgot senders in the applied configuration, and an uncommitted entry had removed one | The applied configuration comes first |
 | 1 in 3,000 | Range without a quorum | After a clock jump, a late frame proved the same rollback twice, just as another node lost its disk | A detection clears all gaps |
-| 1 in over 50,000 | The same | A witness that was cut off during the victim's start first spoke to it seconds after the repair | A node keeps asking unreachable peers after its start |
+| 1 in over 50,000 | The same | A witness that was cut off during the target's start first spoke to it seconds after the repair | A node keeps asking unreachable peers after its start |
 | 2 in 3,000 | Range stays at four voters | A pending split reserved the range, and the split waited for the repair that the reservation blocked | Such a range is not reserved |
 | 1 in 25,000 | `init` never ends | A node was killed after it had stored a directory without addresses, and then no longer asked its seeds | It joins until it knows an address |
 
-One weakness remains. A witness that shares no range with the victim can still report an already repaired rollback at any
+One weakness remains. A witness that shares no range with the target can still report an already repaired rollback at any
 later time. The node's replicas then recover once more. That is safe, but if another replica of a range is being rebuilt at
 that moment, the range needs `--accept-data-loss`. Marking a gap as repaired would close this, and changes the log format.
 

@@ -45,6 +45,8 @@ final class Replica implements LocalReplica {
     private final Map<Integer, String> senderNodeIds = new HashMap<>();
     /** Entries through this index are a replay, whose digests no other replica is waiting for. */
     private final long openedIndex;
+    /** Entries through this index are attested as if they were committed. */
+    private final long openedLastIndex;
 
     private List<ViewWaiter> viewWaiters = new ArrayList<>();
     private @Nullable Leadership leadership;
@@ -71,6 +73,7 @@ final class Replica implements LocalReplica {
         announcedView = applier.getView();
         rangeId = announcedView.descriptor().getRangeId();
         openedIndex = hardState.commitIndex();
+        openedLastIndex = log.getLastIndex();
         raft = new RaftNode(replicaId, log, hardState, environment.random(), this::sendRaftMessage);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
     }
@@ -161,11 +164,14 @@ final class Replica implements LocalReplica {
         if (isClosed || raft.isRecovering()) {
             return null;
         }
-        long generation = getCommittedGeneration();
+        // A damaged last batch passes for a torn one, and may have held a commit index that no peer has heard of.
+        long index = Math.max(
+                raft.getCommitIndex(), Math.min(openedLastIndex, raft.getLog().getLastIndex()));
+        long generation = raft.getLog().getConfigurationAt(index).generation();
         IdInterval interval = getDescriptor().interval();
         // A committed entry that is not applied yet may be a split.
         long lastId = generation == getDescriptor().getGeneration() ? interval.lastId() : interval.firstId();
-        return new Attestation(rangeId, raft.getReplicaId(), raft.getTerm(), raft.getCommitIndex(), generation, lastId);
+        return new Attestation(rangeId, raft.getReplicaId(), raft.getTerm(), index, generation, lastId);
     }
 
     @Override

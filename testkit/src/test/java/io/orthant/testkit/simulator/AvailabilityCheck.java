@@ -33,28 +33,28 @@ final class AvailabilityCheck {
         NavigableMap<Long, RangeDescriptor> descriptors = cluster.collectDescriptors();
         simulation.runUntil(() -> !descriptors.equals(cluster.collectDescriptors()), Duration.ofMillis(200));
         simulation.runFor(Duration.ofNanos(random.nextLong(10_000_000)));
-        SimulatedNode victim = cluster.drawNode(random);
-        simulation.trace(() -> "the only fault is on " + victim);
+        SimulatedNode target = cluster.drawNode(random);
+        simulation.trace(() -> "the only fault is on " + target);
         switch (random.nextInt(3)) {
-            case 0 -> victim.pause();
-            case 1 -> victim.getMachine().killProcess();
-            default -> simulation.getNetwork().isolateNode(victim.getNodeId());
+            case 0 -> target.pause();
+            case 1 -> target.getMachine().killProcess();
+            default -> simulation.getNetwork().isolateNode(target.getNodeId());
         }
         long endNanos = simulation.getNanoTime() + FAULT_DURATION.toNanos();
         while (simulation.getNanoTime() < endNanos) {
             SimulatedNode endpoint = cluster.drawNode(random);
-            if (endpoint != victim
+            if (endpoint != target
                     && !simulation.awaitResult(clients.sendCount(endpoint, IdInterval.ALL, COUNT_TIMEOUT))) {
                 throw new Violation(
                         Violation.Check.AVAILABILITY,
-                        "a count through " + endpoint + " fails although only " + victim + " has a fault"
+                        "a count through " + endpoint + " fails although only " + target + " has a fault"
                                 + cluster.describeReplicas());
             }
             simulation.runFor(Duration.ofMillis(random.nextLong(200)));
         }
         simulation.getNetwork().healLinks();
-        victim.resume();
-        victim.start();
+        target.resume();
+        target.start();
     }
 
     /** Stops random nodes. Every range with a running majority must serve, through any node, and no other may (I7, P4). */

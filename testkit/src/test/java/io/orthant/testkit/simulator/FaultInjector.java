@@ -85,14 +85,14 @@ final class FaultInjector {
     /** The moment after an acknowledgement tests durability and freshness hardest. */
     void handleAcknowledgement() {
         if (isActive && random.nextInt(acknowledgementsPerFault) == 0) {
-            injectFault(drawVictim());
+            injectFault(drawTarget());
         }
     }
 
     private void scheduleFault() {
         simulation.schedule(random.nextLong(2 * meanIntervalNanos), () -> {
             if (isActive && random.nextBoolean()) {
-                injectFault(drawVictim());
+                injectFault(drawTarget());
             } else if (isActive) {
                 // Protocols send most of their messages in their critical steps, so this aims at those.
                 messagesUntilFault = 1 + random.nextInt(200);
@@ -103,10 +103,10 @@ final class FaultInjector {
 
     private long interceptMessage(String senderNodeId, String receiverNodeId, Record message) {
         if (messagesUntilFault > 0 && --messagesUntilFault == 0) {
-            SimulatedNode victim = cluster.getNode(random.nextBoolean() ? senderNodeId : receiverNodeId);
+            SimulatedNode target = cluster.getNode(random.nextBoolean() ? senderNodeId : receiverNodeId);
             simulation.schedule(random.nextLong(1_000_000), () -> {
                 if (isActive) {
-                    injectFault(victim);
+                    injectFault(target);
                 }
             });
         }
@@ -162,8 +162,8 @@ final class FaultInjector {
                 yield diskRepair;
             }
             case CLUSTER_POWER_LOSS -> {
-                cluster.getNodes().forEach(victim -> victim.getMachine().cutPower());
-                // The victim returns last, so that the others must serve without what only it had.
+                cluster.getNodes().forEach(target -> target.getMachine().cutPower());
+                // The target returns last, so that the others must serve without what only it had.
                 simulation.schedule(
                         random.nextLong(100_000_000),
                         () -> cluster.getNodes().stream()
@@ -250,8 +250,8 @@ final class FaultInjector {
         cutLinks.forEach(link -> network.cutLink(link.senderNodeId, link.receiverNodeId));
     }
 
-    /** Half of the victims lead a range. */
-    private SimulatedNode drawVictim() {
+    /** Half of the targets lead a range. */
+    private SimulatedNode drawTarget() {
         SimulatedNode node = cluster.drawNode(random);
         List<? extends LocalReplica> replicas = List.copyOf(node.getReplicas());
         String leaderNodeId = replicas.isEmpty()

@@ -216,6 +216,18 @@ class MoveScenarioTest {
     }
 
     @Test
+    void aRestartedReplicaAttestsEntriesWhoseCommitItMayHaveLost() {
+        long commitIndex = leader.findReplica(0).attest().commitIndex();
+        scenario.simulation.getNetwork().isolateNode("n1");
+        scenario.clients.beginUpdate(IdInterval.ALL).sendAttempt(leader, Duration.ofMillis(50));
+        scenario.runForMillis(100);
+        leader.getMachine().cutPower();
+        leader.start();
+        scenario.runForMillis(2000);
+        assertThat(leader.findReplica(0).attest().commitIndex()).isGreaterThan(commitIndex);
+    }
+
+    @Test
     void aCountDoesNotWaitForAPausedLeader() {
         scenario.count(IdInterval.ALL);
         leader.pause();

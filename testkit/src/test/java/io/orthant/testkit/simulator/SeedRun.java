@@ -120,11 +120,11 @@ final class SeedRun {
 
     /** Keeps a node cut off until the controller has declared it dead and has replaced its replicas. */
     private void outlastFailureDetection(FaultInjector faults) {
-        SimulatedNode victim = cluster.drawNode(random);
-        tracePhase("long outage of " + victim);
+        SimulatedNode target = cluster.drawNode(random);
+        tracePhase("long outage of " + target);
         statistics.increment("long outages");
         faults.stop();
-        simulation.getNetwork().isolateNode(victim.getNodeId());
+        simulation.getNetwork().isolateNode(target.getNodeId());
         simulation.runFor(Duration.ofSeconds(40));
         faults.start();
         runForUpTo(10);
@@ -147,12 +147,12 @@ final class SeedRun {
     }
 
     private void injectStateLoss(FaultInjector faults, Workload workload) {
-        SimulatedNode victim = cluster.drawNode(random);
-        StateLossInjector injector = new StateLossInjector(victim);
+        SimulatedNode target = cluster.drawNode(random);
+        StateLossInjector injector = new StateLossInjector(target);
         Loss loss = Loss.values()[random.nextInt(Loss.values().length)];
         // Lost state does the most harm when its node then forms a majority with one that missed the same writes.
         SimulatedNode laggard = cluster.drawNode(random);
-        boolean hasLaggard = laggard != victim && random.nextBoolean();
+        boolean hasLaggard = laggard != target && random.nextBoolean();
         if (hasLaggard || !loss.hasLocalEvidence) {
             runForUpTo(1);
             recoverUnderLoad(faults, workload);
@@ -165,20 +165,20 @@ final class SeedRun {
             }
         }
         runForUpTo(3);
-        tracePhase(loss + " on " + victim + (hasLaggard ? " while " + laggard + " lags" : ""));
+        tracePhase(loss + " on " + target + (hasLaggard ? " while " + laggard + " lags" : ""));
         statistics.increment("loss " + loss);
-        // After a power loss, the peers know of the victim only what they had made durable.
+        // After a power loss, the peers know of the target only what they had made durable.
         List<SimulatedNode> stoppedNodes = random.nextInt(4) == 0 ? cluster.getNodes() : List.of();
         stoppedNodes.forEach(node -> node.getMachine().cutPower());
         injector.restartWithLoss(loss, random);
         stoppedNodes.forEach(SimulatedNode::start);
         if (!loss.hasLocalEvidence) {
             cluster.waitUntilNoDefect(
-                    () -> victim.findCore().getReplicas().isStarted() ? null : "node " + victim + " does not start",
+                    () -> target.findCore().getReplicas().isStarted() ? null : "node " + target + " does not start",
                     Duration.ofSeconds(30));
         }
         if (hasLaggard) {
-            separateNodes(List.of(victim, laggard));
+            separateNodes(List.of(target, laggard));
         }
         faults.start();
         runForUpTo(5);
