@@ -54,12 +54,16 @@ public final class LocalCluster implements AutoCloseable {
             lock.lock();
             LocalCluster cluster =
                     exists(realDirectory) ? reopen(realDirectory, options) : create(realDirectory, options);
+            // An operator needs running nodes to diagnose a failed range, and the other ranges still serve.
+            boolean keepsNodesOnFailure = options.isDetached() && cluster.file.initialized();
             try {
                 cluster.startNodes(cluster.getNodes());
                 cluster.initialize();
                 cluster.awaitServing();
             } catch (IOException | RuntimeException e) {
-                NodeProcesses.stop(cluster.children.getRunning().values());
+                if (!keepsNodesOnFailure) {
+                    NodeProcesses.stop(cluster.children.getRunning().values());
+                }
                 throw e;
             }
             return cluster;
@@ -77,7 +81,7 @@ public final class LocalCluster implements AutoCloseable {
                         null,
                         file.secure(),
                         true,
-                        index -> List.of(),
+                        index -> file.nodes().getFirst().getSharedServerArguments(),
                         jvmOptions),
                 file);
     }
@@ -245,6 +249,7 @@ public final class LocalCluster implements AutoCloseable {
             nodes.add(cluster.describeNode(index, options.nodeCount()));
         }
         cluster.file = cluster.file.withNodes(nodes);
+        Files.createDirectories(directory.resolve("backups"));
         Path security = cluster.getSecurityDirectory();
         if (security != null) {
             SecurityDirectory.create(security, List.of(HOST));

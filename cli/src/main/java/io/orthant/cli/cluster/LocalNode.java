@@ -1,6 +1,7 @@
 package io.orthant.cli.cluster;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -27,5 +28,17 @@ public record LocalNode(
 
     LocalNode withProcess(long newPid, List<String> newCommand) {
         return new LocalNode(nodeId, newPid, httpUrl, nodeAddress, dataDirectory, newCommand);
+    }
+
+    /** Returns the server arguments that a further node of the cluster inherits. */
+    List<String> getSharedServerArguments() {
+        List<String> arguments = new ArrayList<>(NodeProcesses.getServerArguments(command));
+        for (String option : List.of("--node-id", "--data-dir", "--http", "--listen", "--security-dir", "--seeds")) {
+            int index = arguments.indexOf(option);
+            if (index >= 0) {
+                arguments.subList(index, index + 2).clear();
+            }
+        }
+        return arguments;
     }
 }

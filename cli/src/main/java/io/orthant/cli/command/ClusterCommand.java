@@ -8,6 +8,7 @@ import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,14 @@ public final class ClusterCommand {
                     @Nullable
                     List<String> serverArguments)
             throws IOException {
+        if (serverArguments != null && LocalCluster.exists(location.directory)) {
+            List<String> command = location.open().getNodes().getFirst().command();
+            if (Collections.indexOfSubList(command, serverArguments) < 0) {
+                throw new IllegalArgumentException(location.directory + " holds a cluster that was created without "
+                        + String.join(" ", serverArguments)
+                        + "; to change a node's options, edit its command in cluster.json");
+            }
+        }
         LocalCluster cluster = LocalCluster.start(
                 location.directory,
                 new LocalClusterOptions(

@@ -12,6 +12,7 @@ import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -128,6 +129,38 @@ class ClusterCommandsTest {
                 """);
 
         assertThat(output).isEqualTo("1\n");
+    }
+
+    @Test
+    void passesServerOptionsToAnAddedNodeAndRefusesNewOnes() throws IOException {
+        shell.runOrthant(
+                "cluster", "start", "--nodes", 1, "--data-dir", DATA, "--base-port", basePort, "--", "--zone", "east");
+        assertThat(directory.resolve(DATA).resolve("backups")).isDirectory();
+
+        shell.runOrthant("cluster", "add-node", "--data-dir", DATA);
+        assertThat(shell.runOrthant("nodes").lines().skip(1)).hasSize(2).allMatch(line -> line.endsWith(",east"));
+
+        shell.runOrthant("cluster", "start", "--data-dir", DATA, "--", "--zone", "east");
+        Shell.Result result = shell.tryOrthant("cluster", "start", "--data-dir", DATA, "--", "--zone", "west");
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.errors()).contains("--zone west", "cluster.json");
+    }
+
+    @Test
+    void keepsTheOtherNodesRunningWhenOneCannotRestart() throws IOException {
+        startCluster(3);
+        shell.runOrthant("cluster", "stop", "--data-dir", DATA);
+        Path dataDirectory = directory.resolve(DATA).resolve("n3");
+        TestCluster.deleteDirectory(dataDirectory);
+        Files.createFile(dataDirectory);
+
+        Shell.Result result = shell.tryOrthant("cluster", "start", "--data-dir", DATA);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errors()).contains("node n3 exited");
+        LocalCluster cluster = LocalCluster.open(directory.resolve(DATA), List.of());
+        assertThat(cluster.findProcesses()).containsOnlyKeys("n1", "n2");
+        cluster.awaitReady("n1");
     }
 
     @Test
