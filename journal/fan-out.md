@@ -16,7 +16,7 @@ read protocol, and returns one sum per job. Any node can do that, so a late dele
 | tree | entry node, an aggregator for each of about sqrt(nodes) slices, replicas |
 | forward and tree | entry node, one of a few roots, aggregators, replicas |
 
-A delegate waits 300 microseconds per message sent before its next batch, which keeps fan-out to a third of its event
+In the measurements up to 27 nodes a delegate waited 300 microseconds per message sent before its next batch, which keeps fan-out to a third of its event
 loop. Delegates report how many of them the request rate needs (1,500 requests/s each). A slice is the ranges with the
 same min-hash of their voters, because a contiguous interval would lie on nodes all over the cluster.
 
@@ -55,10 +55,33 @@ for a p99 of 20 instead of 24 ms.
 At this size each of the six slices still touches about 20 nodes, so the tree only multiplies frames. Evaluation took
 0.75 ms of CPU per count and node, which alone limits two cores to less than 3,000 counts/s.
 
+## On 200 VMs of 2 cores
+
+400 million users, 802 to 882 ranges, 500,000 updates/s, counts entering at all nodes.
+
+**Hedging delegates like replicas was unstable.** At only 400 counts/s the cluster sent 300,000 read frames and 9,300 hedges
+per second, and p99 over that run was 2.1 s. The sum of the nodes' counters showed it. An entry node sees two counts a second,
+so its estimate of the typical latency, which started at zero, stayed far too low. It took the root for late and chose a
+substitute; each substitute ran its own rounds, unbatched; and those messages made more delegates late. The simulator has no
+CPU cost, so it could not show this.
+
+Now a delegate is replaced only when it does not answer a probe for one typical latency (30 to 200 ms), the estimate starts
+from the first sample, callers do not probe a delegate routinely, and roots are added from 500 requests/s instead of 1,500.
+Together these gave about 60,000 read frames and 1,200 hedges per second at 1,000 counts/s; they were not measured apart.
+
+The two designs, in consecutive windows of 12 s at 1,000 counts/s with equal [pacing](pacing.md):
+
+| Design | Mean count, ms | Mean update, ms | Read frames/s |
+|---|---|---|---|
+| forward and tree | 145 | 197 | 89,000 |
+| tree | 333 (saturated) | 556 | 260,000 |
+
+Plain forwarding was not run at this size.
+
 ## Choice
 
 Direct up to 24 nodes, forward up to 48, and above that forward and tree. The limits follow from the cost per message and
-the pacing; they were not found by a search, and the designs were not compared on more than 27 real machines. The plain
+the pacing; they were not found by a search. The plain
 tree and the switches that select a design are in commit 9f79b8d.
 
 Known costs: the delegates are fixed nodes, which carry up to half a core more than the others. Pages, exports and

@@ -4,6 +4,9 @@ import io.orthant.raft.Entry;
 import io.orthant.raft.RaftMessage;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +17,9 @@ import java.util.Map;
 final class RaftChannel {
     /** Bounds the transient copies that encoding a frame takes. */
     private static final long MAX_FRAME_BYTES = 2 << 20;
+
+    /** The unused share that may be spent at once, so that an isolated write is not delayed. */
+    private static final long BURST_NANOS = 10_000_000;
 
     interface Listener {
         /** Called before any message of the frame that proved the rollback. */
@@ -42,11 +48,18 @@ final class RaftChannel {
     private final long bootId;
     private final Map<String, Peer> peers = new HashMap<>();
     private final List<Peer> pendingPeers = new ArrayList<>();
+    private final EventLoop loop;
+    private final long nanosPerFrame;
+    private long nextFlushNanos;
+    private boolean isFlushScheduled;
 
-    RaftChannel(Transport transport, RollbackDetector rollbackDetector, long bootId, Listener listener) {
+    RaftChannel(Environment environment, Transport transport, RollbackDetector rollbackDetector, Listener listener) {
+        loop = environment.loop();
+        nanosPerFrame = Pacing.getNanosPerRaftFrame(environment.workers());
+        nextFlushNanos = loop.getNanoTime();
         this.transport = transport;
         this.rollbackDetector = rollbackDetector;
-        this.bootId = bootId;
+        bootId = environment.random().nextLong() | 1;
         this.listener = listener;
     }
 
@@ -75,10 +88,26 @@ final class RaftChannel {
         }
     }
 
+    /** Sends the queued messages at once, unless the node has used up its share of frames; they then wait for more. */
     void flush() {
+        if (isFlushScheduled || pendingPeers.isEmpty()) {
+            return;
+        }
+        long nowNanos = loop.getNanoTime();
+        long delayNanos = nextFlushNanos - nowNanos;
+        if (delayNanos > 0) {
+            isFlushScheduled = true;
+            loop.schedule(delayNanos, () -> {
+                isFlushScheduled = false;
+                flush();
+            });
+            return;
+        }
+        nextFlushNanos = nowNanos + Math.max(delayNanos, -BURST_NANOS);
         for (Peer peer : pendingPeers) {
             if (!peer.envelopes.isEmpty()) {
                 sendFrame(peer);
+                nextFlushNanos += nanosPerFrame;
             }
         }
         pendingPeers.clear();

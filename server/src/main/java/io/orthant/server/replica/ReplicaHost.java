@@ -367,11 +367,7 @@ public final class ReplicaHost implements LocalReplicas {
                 }
             }
         };
-        channel = new RaftChannel(
-                transport,
-                getStore().getRollbackDetector(),
-                environment.random().nextLong() | 1,
-                listener);
+        channel = new RaftChannel(environment, transport, getStore().getRollbackDetector(), listener);
         checkPeers(0);
     }
 

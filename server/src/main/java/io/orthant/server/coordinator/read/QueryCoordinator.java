@@ -70,7 +70,7 @@ public final class QueryCoordinator {
     private int exportCount;
 
     public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
-        this(environment, transport, replicas, view, FanOut.readProperty());
+        this(environment, transport, replicas, view, FanOut.DEFAULT);
     }
 
     public QueryCoordinator(

@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.write.WriteMessages.Proposal;
 import io.orthant.server.coordinator.write.WriteMessages.WriteFrame;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
@@ -21,11 +22,8 @@ import java.util.function.LongConsumer;
  * it.
  */
 final class FrameSender {
-    /** Three times the CPU cost of a frame and its reply on a small VM, so framing takes at most a third of the loop. */
-    private static final long PAUSE_NANOS_PER_FRAME = MICROSECONDS.toNanos(300);
-
-    /** A fifth of the target p99 of an acknowledgement. */
-    private static final long MAX_PAUSE_NANOS = MICROSECONDS.toNanos(10_000);
+    /** Half of the time after which a dispatcher takes a reply for late. */
+    private static final long MAX_PAUSE_NANOS = MICROSECONDS.toNanos(50_000);
 
     private record Destination(String nodeId, Lane lane) {}
 
@@ -74,7 +72,8 @@ final class FrameSender {
         Map<String, List<Proposal>> proposalsByNode = pendingProposals;
         pendingProposals = new LinkedHashMap<>();
         nextFlushNanos = environment.loop().getNanoTime()
-                + Math.min(proposalsByNode.size() * PAUSE_NANOS_PER_FRAME, MAX_PAUSE_NANOS);
+                + Math.min(
+                        proposalsByNode.size() * Pacing.getNanosPerWriteFrame(environment.workers()), MAX_PAUSE_NANOS);
         proposalsByNode.forEach((nodeId, proposals) -> {
             int start = 0;
             int byteCount = 0;

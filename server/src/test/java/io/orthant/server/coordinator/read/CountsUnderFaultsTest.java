@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Counts while updates stream in and one node fails. Latencies are in simulated time, so they are deterministic. */
@@ -42,15 +41,18 @@ class CountsUnderFaultsTest {
     private long acknowledgedCount;
     private long maxLatencyNanos;
 
+    static Stream<FanOut> listFanOuts() {
+        return Stream.of(FanOut.DEFAULT, FanOut.FORWARD_TREE);
+    }
+
     static Stream<Arguments> listFaults() {
-        return Stream.of(FanOut.DIRECT, FanOut.FORWARD_TREE)
-                .flatMap(fanOut -> Stream.of(Fault.values()).map(fault -> Arguments.of(fanOut, fault)));
+        return listFanOuts().flatMap(fanOut -> Stream.of(Fault.values()).map(fault -> Arguments.of(fanOut, fault)));
     }
 
     @ParameterizedTest
     @MethodSource("listFaults")
     void countsStayFreshAndDoNotWaitForAnElection(FanOut fanOut, Fault fault) {
-        startCluster(Long.getLong("seed", 1), fanOut);
+        startCluster(1, fanOut);
 
         TestNode faultyNode = cluster.nodes.getFirst();
         assertThat(cluster.listRanges()).map(RangeInfo::leaderNodeId).contains(faultyNode.getNodeId());
@@ -58,11 +60,9 @@ class CountsUnderFaultsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            value = FanOut.class,
-            names = {"DIRECT", "FORWARD_TREE"})
+    @MethodSource("listFanOuts")
     void splitsAndMovesCostOnlyRetries(FanOut fanOut) {
-        startCluster(Long.getLong("seed", 2), fanOut);
+        startCluster(2, fanOut);
         ClusterAdmin admin = cluster.nodes.getFirst().admin();
         for (int index = 0; index < RANGE_COUNT; index++) {
             CompletableFuture<Void> split = admin.split(index * RANGE_SIZE + RANGE_SIZE / 2, ReadCluster.ADMIN_TIMEOUT);
@@ -85,7 +85,7 @@ class CountsUnderFaultsTest {
     @CsvSource({"PAUSE, n2", "PAUSE, n7", "KILL, n2", "KILL, n7", "SLOW_NETWORK, n2", "SLOW_NETWORK, n7"})
     void failedDelegateIsHedged(Fault fault, String nodeId) {
         // n2 is an aggregator, and n7 is the node to which all others forward.
-        startCluster(Long.getLong("seed", 3), FanOut.FORWARD_TREE);
+        startCluster(3, FanOut.FORWARD_TREE);
         checkFault(fault, cluster.getNode(nodeId));
     }
 

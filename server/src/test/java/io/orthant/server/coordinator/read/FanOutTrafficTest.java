@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Counts the messages, bytes and peers of the read protocol per node. The system properties {@code nodes}, {@code
- * ranges}, {@code rate} and {@code fanouts} give the tables of journal/fan-out.md.
+ * ranges}and {@code rate} give the table of journal/fan-out.md.
  */
 class FanOutTrafficTest {
     private static final int CLUSTER_SIZE = Integer.getInteger("nodes", 60);
@@ -42,17 +42,12 @@ class FanOutTrafficTest {
 
     @Test
     void largeClusterNeedsNoAllToAllConnections() {
-        for (String name : System.getProperty("fanouts", "AUTOMATIC").split(",", -1)) {
-            FanOut fanOut = FanOut.valueOf(name);
-            Collection<NodeTraffic> traffic = measureTraffic(fanOut);
-            if (fanOut == FanOut.AUTOMATIC) {
-                assertThat(getQuantile(traffic, node -> node.peers.size(), 0.5)).isLessThan(CLUSTER_SIZE / 3);
-            }
-        }
+        assertThat(getQuantile(measureTraffic(), node -> node.peers.size(), 0.5))
+                .isLessThan(CLUSTER_SIZE / 10);
     }
 
-    private static Collection<NodeTraffic> measureTraffic(FanOut fanOut) {
-        ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, fanOut, true);
+    private static Collection<NodeTraffic> measureTraffic() {
+        ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, FanOut.DEFAULT, true);
         Simulation simulation = cluster.simulation;
         simulation.awaitResult(cluster.nodes
                 .getFirst()
@@ -63,7 +58,7 @@ class FanOutTrafficTest {
                 LongStream.range(0, RANGE_COUNT)
                         .map(index -> index * RANGE_SIZE)
                         .toArray());
-        simulation.runFor(Duration.ofSeconds(Integer.getInteger("settle", 5)));
+        simulation.runFor(Duration.ofSeconds(5));
         runOneSecond(cluster);
         Map<String, NodeTraffic> trafficByNodeId = new HashMap<>();
         simulation.getNetwork().setObserver((sender, receiver, _, message, byteCount) -> {
@@ -79,8 +74,7 @@ class FanOutTrafficTest {
         List<Long> latencies = runOneSecond(cluster);
         Collection<NodeTraffic> traffic = trafficByNodeId.values();
         System.out.printf(
-                "%s nodes=%d ranges=%d replica_sets=%d rate=%d: pairs/count=%.1f; per node (median, max): pairs/s=%d, %d; KB/s=%d, %d; peers=%d, %d; p99=%.1f ms%n",
-                fanOut,
+                "nodes=%d ranges=%d replica_sets=%d rate=%d: pairs/count=%.1f; per node (median, max): pairs/s=%d, %d; KB/s=%d, %d; peers=%d, %d; p99=%.1f ms%n",
                 CLUSTER_SIZE,
                 cluster.listRanges().size(),
                 cluster.listRanges().stream()

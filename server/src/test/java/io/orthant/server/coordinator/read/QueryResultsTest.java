@@ -53,7 +53,7 @@ class QueryResultsTest {
     private static final long RANGE_SIZE = 1 << 22;
     private static final int RANGE_COUNT = 4;
 
-    private final ReadCluster cluster = new ReadCluster(1, 12, FanOut.DIRECT).createRanges(RANGE_COUNT, RANGE_SIZE);
+    private final ReadCluster cluster = new ReadCluster(1, 12, FanOut.DEFAULT).createRanges(RANGE_COUNT, RANGE_SIZE);
     private final Simulation simulation = cluster.simulation;
     private final QueryCoordinator queries = cluster.nodes.getLast().queries();
     private final Map<String, TreeSet<Long>> model = new TreeMap<>(TagNames.ORDER);

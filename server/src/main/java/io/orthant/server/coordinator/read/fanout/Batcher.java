@@ -4,13 +4,14 @@ import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 
 /**
@@ -23,10 +24,6 @@ final class Batcher {
 
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
-
-    /** A message pair costs its sender about 100 microseconds; this gap keeps batches to a third of the loop. */
-    private static final long GAP_NANOS_PER_MESSAGE =
-            TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("orthant.fanout.gap", 300));
 
     private final class ScopeQueue {
         final Scope scope;
@@ -67,7 +64,7 @@ final class Batcher {
                 messageCount = batchStarter.applyAsInt(new Batch(taken, this::releaseSlot));
             }
             if (messageCount > maxUnpacedMessageCount) {
-                loop.schedule(messageCount * GAP_NANOS_PER_MESSAGE, this::endFlush);
+                loop.schedule(messageCount * nanosPerMessage, this::endFlush);
             } else {
                 endFlush();
             }
@@ -85,6 +82,7 @@ final class Batcher {
     }
 
     private final EventLoop loop;
+    private final long nanosPerMessage;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
@@ -93,9 +91,10 @@ final class Batcher {
      * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
      * @param batchStarter returns the number of messages that it has sent
      */
-    Batcher(EventLoop loop, int maxUnpacedMessageCount, ToIntFunction<Batch> batchStarter) {
+    Batcher(Environment environment, int maxUnpacedMessageCount, ToIntFunction<Batch> batchStarter) {
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
-        this.loop = loop;
+        loop = environment.loop();
+        nanosPerMessage = Pacing.getNanosPerReadFrame(environment.workers());
         this.batchStarter = batchStarter;
     }
 

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Coordinates the queries of other nodes, which batch here although they entered the cluster at different nodes. */
 final class DelegateService {
-    /** At about 100 microseconds each, requests then take 15% of a delegate's loop. */
-    private static final int TARGET_REQUESTS_PER_SECOND = Integer.getInteger("orthant.fanout.rate", 1_500);
+    /** A delegate also evaluates and replicates, so requests may take only a small share of a two-core machine. */
+    private static final int TARGET_REQUESTS_PER_SECOND = 500;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

@@ -15,14 +15,6 @@ import java.util.SplittableRandom;
 
 /** One level of delegation: either whole batches to a few coordinators, or their slices to one aggregator each. */
 final class Delegator {
-    enum Level {
-        /** Forwards to a coordinator that asks the replicas. */
-        FORWARD,
-        /** Forwards to a coordinator that uses aggregators. */
-        FORWARD_TO_TREE,
-        SLICE
-    }
-
     final String nodeId;
     final EventLoop loop;
     final Ticker ticker;
@@ -32,7 +24,6 @@ final class Delegator {
     /** The number of delegates per slice, as a delegate last suggested it. */
     int width = 1;
 
-    private final Level level;
     private final ClusterView view;
     private final FailureDetector detector;
     private final QuorumReader reader;
@@ -45,19 +36,18 @@ final class Delegator {
             ClusterView view,
             RpcClient rpc,
             QuorumReader reader,
-            Level level,
+            boolean isForwarding,
             int maxDirectNodeCount) {
         this.view = view;
         this.reader = reader;
-        this.level = level;
         this.maxDirectNodeCount = maxDirectNodeCount;
         nodeId = environment.nodeId();
         loop = environment.loop();
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
-        isForwarding = level == Level.FORWARD_TO_TREE;
-        slicer = new Slicer(loop, view, maxDirectNodeCount, level != Level.SLICE);
+        this.isForwarding = isForwarding;
+        slicer = new Slicer(loop, view, maxDirectNodeCount, isForwarding);
     }
 
     /** Returns the number of messages sent. */
@@ -81,13 +71,12 @@ final class Delegator {
         int column = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), Math.min(width, stride));
         for (int offset = 0; offset < nodeIds.size(); offset++) {
             int index = (slice.index() * stride + column + offset) % nodeIds.size();
-            String candidate =
-                    nodeIds.get(level == Level.SLICE ? (index + 1) % nodeIds.size() : nodeIds.size() - 1 - index);
+            String candidate = nodeIds.get(isForwarding ? nodeIds.size() - 1 - index : (index + 1) % nodeIds.size());
             NodeInfo node = view.findNode(candidate);
             if (node != null
                     && node.state().isRunning()
                     && !triedNodeIds.contains(candidate)
-                    && !detector.isSuspected(candidate)) {
+                    && !hedgePolicy.isDelegateSilent(candidate)) {
                 return candidate;
             }
         }

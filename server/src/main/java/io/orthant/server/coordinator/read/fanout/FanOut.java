@@ -1,22 +1,19 @@
 package io.orthant.server.coordinator.read.fanout;
 
-import java.util.Locale;
+/**
+ * How a count reaches the replicas, by the number of nodes that it involves. See journal/fan-out.md.
+ *
+ * @param maxDirectNodeCount up to this many, the node that receives the count asks them; above, it forwards the count to
+ *     one of a few coordinators, whose number follows the load
+ * @param maxSingleLevelNodeCount above this many, such a coordinator uses an aggregator for each slice of the ranges
+ */
+public record FanOut(int maxDirectNodeCount, int maxSingleLevelNodeCount) {
+    /**
+     * A direct round over 24 nodes costs under 3 ms, about as much as another hop. At 48 nodes, pacing one coordinator
+     * (14 ms) delays a count as much as pacing two levels and another hop.
+     */
+    public static final FanOut DEFAULT = new FanOut(24, 48);
 
-/** How the counts that enter at a node reach the replicas. */
-public enum FanOut {
-    /** The node sends a frame to each replica node itself. */
-    DIRECT,
-    /** The node forwards its counts to one of a few coordinators, whose number follows the load. */
-    FORWARD,
-    /** The node splits the ranges into slices, and sends its counts to an aggregator for each slice. */
-    TREE,
-    /** Like {@link #FORWARD}, and each coordinator is the root of a {@link #TREE}. */
-    FORWARD_TREE,
-    /** {@link #DIRECT} for a query that involves few nodes, then {@link #FORWARD}, then {@link #FORWARD_TREE}. */
-    AUTOMATIC;
-
-    /** Reads the system property {@code orthant.fanout}, which exists to compare the designs; see journal/fan-out.md. */
-    public static FanOut readProperty() {
-        return valueOf(System.getProperty("orthant.fanout", "automatic").toUpperCase(Locale.ROOT));
-    }
+    /** Lets a test run the path of a large cluster on a small one. */
+    public static final FanOut FORWARD_TREE = new FanOut(0, 0);
 }

@@ -21,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  * nodes that disagree only batch less, because the slices of each tile the interval.
  */
 final class Slicer {
-
     /** The list of nodes and the routes change rarely, and a stale result is still correct. */
     private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    private static final int FIXED_SLICE_COUNT = Integer.getInteger("orthant.fanout.slices", 0);
 
     record Slice(int index, Scope scope) {}
 
@@ -59,9 +56,7 @@ final class Slicer {
         // Nodes that are down stay in the list, so that a failure moves only their own slices.
         List<String> nodeIds = view.getNodes().stream().map(NodeInfo::nodeId).toList();
         int replicaNodeCount = Math.min(nodeIds.size(), 2 * routes.size());
-        int sliceCount = isSingleSlice
-                ? 1
-                : FIXED_SLICE_COUNT > 0 ? FIXED_SLICE_COUNT : (int) Math.ceil(Math.sqrt(replicaNodeCount));
+        int sliceCount = isSingleSlice ? 1 : (int) Math.ceil(Math.sqrt(replicaNodeCount));
         List<Slice> slices = new ArrayList<>();
         if (replicaNodeCount > maxDirectNodeCount) {
             Map<Integer, List<IdInterval>> piecesByIndex = new TreeMap<>();

@@ -23,7 +23,7 @@ public final class HedgePolicy {
     private static final double TOKENS_PER_REQUEST = 0.05;
 
     /** When the median node takes this long, every node has a queue, and a hedge mostly lengthens another one. */
-    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(30);
+    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(200);
 
     private static final double OVERLOAD_TOKENS_PER_REQUEST = 0.005;
 
@@ -34,6 +34,11 @@ public final class HedgePolicy {
     private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(20);
 
     private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
+
+    /** Above the scheduling delays of a busy node; in between, the limit grows with the latency of the whole cluster. */
+    private static final long MIN_DELEGATE_SILENCE_NANOS = MILLISECONDS.toNanos(30);
+
+    private static final long MAX_DELEGATE_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
     private static final long PROBE_SLACK_NANOS = MILLISECONDS.toNanos(2);
 
@@ -48,10 +53,12 @@ public final class HedgePolicy {
         private final String nodeId;
         private final long sentNanos;
         private final boolean isExpensive;
+        private final boolean isDelegation;
         private RpcClient.@Nullable PendingCall call;
         private boolean isHedged;
 
-        private Attempt(String nodeId, long sentNanos, boolean isExpensive) {
+        private Attempt(String nodeId, long sentNanos, boolean isExpensive, boolean isDelegation) {
+            this.isDelegation = isDelegation;
             this.nodeId = nodeId;
             this.sentNanos = sentNanos;
             this.isExpensive = isExpensive;
@@ -86,7 +93,8 @@ public final class HedgePolicy {
 
         /** {@code isExpensive} says whether repeating {@code request} elsewhere repeats an evaluation. */
         public Attempt sendRequest(String nodeId, Request request, boolean isExpensive, Consumer<Response> callback) {
-            Attempt attempt = new Attempt(nodeId, ticker.getObservedNanos(), isExpensive);
+            Attempt attempt =
+                    new Attempt(nodeId, ticker.getObservedNanos(), isExpensive, request instanceof Request.Delegate);
             attempts.add(attempt);
             if (isExpensive) {
                 expensiveCount++;
@@ -101,7 +109,8 @@ public final class HedgePolicy {
                         && medianNanos < 0) {
                     medianNanos = ticker.getObservedNanos() - attempt.sentNanos;
                     if (batch.getMode() == Query.Mode.SHARED) {
-                        typicalNanos += (medianNanos - typicalNanos) / TYPICAL_SAMPLE_COUNT;
+                        sampleCount = Math.min(sampleCount + 1, TYPICAL_SAMPLE_COUNT);
+                        typicalNanos += (medianNanos - typicalNanos) / sampleCount;
                     }
                 }
                 callback.accept(response);
@@ -144,6 +153,11 @@ public final class HedgePolicy {
             if (expectedNanos >= 0 && getAge(attempt) > expectedNanos + expectedNanos / 2 + PROBE_SLACK_NANOS) {
                 detector.probeLateNode(attempt.nodeId);
             }
+            if (attempt.isDelegation) {
+                boolean isFarBehind =
+                        getAge(attempt) > 4 * Math.max(expectedNanos, typicalNanos) + MAX_DELEGATE_SILENCE_NANOS;
+                return isDelegateSilent(attempt.nodeId) || (isFarBehind && takeToken());
+            }
             boolean isSuspected = detector.isSuspected(attempt.nodeId);
             long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
             if (isSuspected && (!attempt.isExpensive || detector.isSilent(attempt.nodeId, silenceNanos))) {
@@ -177,6 +191,7 @@ public final class HedgePolicy {
     private final Counter hedgeCounter;
     private double tokens = MAX_TOKENS;
     private long typicalNanos;
+    private int sampleCount;
 
     public HedgePolicy(RpcClient rpc, MeterRegistry metrics) {
         this.rpc = rpc;
@@ -187,6 +202,17 @@ public final class HedgePolicy {
 
     public Attempts createAttempts(Batch batch) {
         return new Attempts(batch);
+    }
+
+    /**
+     * Returns whether a delegate should be replaced. A substitute starts its own rounds, which share no frame with the
+     * others, so replacing delegates that are merely late multiplies the messages that made them late. See
+     * journal/fan-out.md.
+     */
+    public boolean isDelegateSilent(String nodeId) {
+        long silenceNanos = Math.clamp(typicalNanos, MIN_DELEGATE_SILENCE_NANOS, MAX_DELEGATE_SILENCE_NANOS);
+        // Asking for a suspicion also probes the node, which lets it recover.
+        return detector.isSilent(nodeId, silenceNanos) && detector.isSuspected(nodeId);
     }
 
     private boolean takeToken() {

@@ -22,6 +22,9 @@ public final class RpcClient {
     /** The age of a request at which its node is probed, if nothing else shows that the node is late. */
     private static final long PROBE_AGE_NANOS = MILLISECONDS.toNanos(25);
 
+    /** A delegate normally takes longer, and the probes of all its callers would outnumber their requests. */
+    private static final long DELEGATE_PROBE_AGE_NANOS = MILLISECONDS.toNanos(300);
+
     /** A request that awaits its response. */
     public final class PendingCall {
         private final long callId = nextCallId++;
@@ -160,7 +163,8 @@ public final class RpcClient {
             } else if (observedNanos - call.lastSendNanos
                     >= RETRANSMIT_NANOS + (call.lastSendNanos - call.startNanos) / 2) {
                 call.transmit();
-            } else if (observedNanos - call.startNanos >= PROBE_AGE_NANOS) {
+            } else if (observedNanos - call.startNanos
+                    >= (call.request instanceof Request.Delegate ? DELEGATE_PROBE_AGE_NANOS : PROBE_AGE_NANOS)) {
                 detector.probeBusyNode(call.nodeId);
             }
         }
