@@ -13,6 +13,7 @@ from checker import check_history
 from cluster import Cluster
 from faults import FaultInjector
 from history import CELLS, Comparison, Fault
+from split_races import race_with_splits
 from transport import send_request
 from workload import Workload
 from writers import Session
@@ -47,6 +48,7 @@ def run_workload(arguments: argparse.Namespace, session: Session, cluster: Clust
         workload.stop_clients()
         workload.read_final_state()
         ApiCheck(session).check_statements()
+        race_with_splits(session)
     except TimeoutError as error:
         session.history.events.append(Comparison("recovery", str(error), time.monotonic(), "timeout", "recovered"))
         workload.stop_clients()
