@@ -8,6 +8,7 @@ import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.server.backup.BackupSummary;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -22,12 +23,19 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens the data directory of each released format. A new format adds an archive; the older ones never change. */
+/** Opens the data directory and the backup of each released format. A new format adds archives; older ones never change. */
 class DataDirectoryTest {
     private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/data-directories");
 
     /** The test writes this archive if it is missing. */
     private static final Path CURRENT_ARCHIVE = ARCHIVE_DIRECTORY.resolve("version-1.zip");
+
+    private static final Path BACKUP_DIRECTORY = Path.of("src/test/resources/backups");
+
+    /** The test writes this backup of the current data directory if it is missing. */
+    private static final Path CURRENT_BACKUP = BACKUP_DIRECTORY.resolve("version-1.zip");
+
+    private static final String BACKUP_NAME = "archived";
 
     private static final long RANGE_BOUND = 1 << 20;
 
@@ -41,9 +49,7 @@ class DataDirectoryTest {
         }
         for (Path archive : listFiles(ARCHIVE_DIRECTORY)) {
             Path clusterDirectory = directory.resolve(archive.getFileName().toString());
-            try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-                copyFiles(zip.getPath("/"), Files.createDirectories(clusterDirectory.resolve("n1")));
-            }
+            extractArchive(archive, clusterDirectory.resolve("n1"));
             try (LocalCluster cluster = startCluster(clusterDirectory);
                     OrthantClient client = cluster.createClientBuilder().build()) {
                 checkContent(client);
@@ -51,16 +57,36 @@ class DataDirectoryTest {
         }
     }
 
+    @Test
+    void restoresEveryArchivedBackup() throws IOException {
+        if (!Files.exists(CURRENT_BACKUP)) {
+            writeCurrentBackup();
+        }
+        for (Path archive : listFiles(BACKUP_DIRECTORY)) {
+            Path clusterDirectory = directory.resolve(archive.getFileName().toString());
+            extractArchive(archive, clusterDirectory.resolve("backups").resolve(BACKUP_NAME));
+            try (LocalCluster cluster = startCluster(clusterDirectory);
+                    OrthantClient client = cluster.createClientBuilder().build()) {
+                runBackupOperation(client, "restore");
+                checkTags(client);
+            }
+        }
+    }
+
     private static void checkContent(OrthantClient client) {
         assertThat(client.getRanges()).hasSize(2);
+        checkTags(client);
+        assertThatThrownBy(client.updateAsync(List.of(Update.add("empty", 1)), "archived", 6)::join)
+                .hasMessageContaining("conflict");
+    }
+
+    private static void checkTags(OrthantClient client) {
         assertThat(client.countAll(List.of("ALL", "run", "dense", "saved", "empty"), QueryOptions.DEFAULT)
                         .counts())
                 .containsExactly(75_005, 69_999, 4_999, 4_999, 0);
         assertThat(client.listUsers("\"naïve tag\"", 10, QueryOptions.DEFAULT).userIds())
                 .containsExactly(5, 1L << 40, Long.MAX_VALUE);
         assertThatThrownBy(() -> client.count("dropped")).hasMessageContaining("unknown_tag");
-        assertThatThrownBy(client.updateAsync(List.of(Update.add("empty", 1)), "archived", 6)::join)
-                .hasMessageContaining("conflict");
     }
 
     /** Leaves every kind of container in segment files, and every kind of write in the log. */
@@ -96,9 +122,41 @@ class DataDirectoryTest {
             client.saveTag("saved", "dense AND NOT run");
             checkContent(client);
         }
-        Files.createDirectories(ARCHIVE_DIRECTORY);
-        try (FileSystem zip = FileSystems.newFileSystem(CURRENT_ARCHIVE, Map.of("create", true))) {
-            copyFiles(clusterDirectory.resolve("n1"), zip.getPath("/"));
+        createArchive(clusterDirectory.resolve("n1"), CURRENT_ARCHIVE);
+    }
+
+    private void writeCurrentBackup() throws IOException {
+        if (!Files.exists(CURRENT_ARCHIVE)) {
+            writeCurrentArchive();
+        }
+        Path clusterDirectory = directory.resolve("backup-source");
+        extractArchive(CURRENT_ARCHIVE, clusterDirectory.resolve("n1"));
+        try (LocalCluster cluster = startCluster(clusterDirectory);
+                OrthantClient client = cluster.createClientBuilder().build()) {
+            runBackupOperation(client, "backup");
+        }
+        createArchive(clusterDirectory.resolve("backups").resolve(BACKUP_NAME), CURRENT_BACKUP);
+    }
+
+    private static void runBackupOperation(OrthantClient client, String operation) {
+        client.postAsync(
+                        "/v1/admin/" + operation,
+                        Map.of("name", BACKUP_NAME),
+                        BackupSummary.class,
+                        Duration.ofMinutes(1))
+                .join();
+    }
+
+    private static void createArchive(Path source, Path archive) throws IOException {
+        Files.createDirectories(archive.resolveSibling(""));
+        try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
+            copyFiles(source, zip.getPath("/"));
+        }
+    }
+
+    private static void extractArchive(Path archive, Path target) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+            copyFiles(zip.getPath("/"), Files.createDirectories(target));
         }
     }
 
