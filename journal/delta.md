@@ -70,5 +70,5 @@ it was not built.
 ## What is left
 
 A pending delta doubles the time of a count. In a profile a third of the time is the heap layer: applying edits 10%, prefetching
-logs 10%, finding logs 7%, copying heap bitsets 4%, finding tags 3%. In a quiet range each patched bitset is rebuilt by dozens of
-queries between two changes, so the next step to try is keeping the patched bitsets of the densest tags in native memory.
+logs 10%, finding logs 7%, copying heap bitsets 4%, finding tags 3%. Keeping merged copies of frequently read tags in native memory
+removed most of that (tag-cache.md).

@@ -54,6 +54,7 @@ final class Comparison {
             double[] millis = new double[cases.size()];
             for (int index = 0; index < millis.length; index++) {
                 Query query = cases.get(index).query();
+                engine.prepareQuery();
                 long start = System.nanoTime();
                 long count = strategy.applyAsLong(query);
                 millis[index] = (double) (System.nanoTime() - start) / 1e6;

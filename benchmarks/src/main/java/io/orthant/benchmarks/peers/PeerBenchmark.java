@@ -46,6 +46,8 @@ public final class PeerBenchmark implements Callable<Integer> {
 
     private static final int THROUGHPUT_QUERIES_PER_THREAD = 256;
 
+    private static final int NEW_QUERIES_PER_ROUND = 200;
+
     @Spec
     CommandSpec spec;
 
@@ -73,6 +75,14 @@ public final class PeerBenchmark implements Callable<Integer> {
 
     @Option(names = "--range-bits", description = "A range holds 2 to the power of this many IDs.")
     int rangeBits = 20;
+
+    @Option(
+            names = "--cache-mib",
+            description = "Tag cache per range. The default is that of a node with a 3.5 GiB heap and 22 replicas.")
+    int cacheMibPerRange = 80;
+
+    @Option(names = "--cache-warm-up-queries", description = "Run first, and different from the timed queries.")
+    int cacheWarmUpQueryCount = 20_000;
 
     @Option(names = "--queries", description = "Queries per shape and tag distribution.")
     int queriesPerKind = 16;
@@ -105,7 +115,11 @@ public final class PeerBenchmark implements Callable<Integer> {
         QueryGenerator queries = new QueryGenerator(seed, source.tagCount());
         Comparison comparison = new Comparison(queries, queriesPerKind);
         OrthantEngine orthant = new OrthantEngine(
-                source, rangeBits, directory.resolve("segments").resolve(source.name()));
+                source,
+                rangeBits,
+                (long) cacheMibPerRange << 20,
+                directory.resolve("segments").resolve(source.name()));
+        orthant.warmUpCache(generateQueries(seed + 1, source, cacheWarmUpQueryCount));
         output.println(source.name());
         orthant.printStorageReport(output);
         List<Engine> engines = new ArrayList<>(List.of(orthant));
@@ -125,11 +139,33 @@ public final class PeerBenchmark implements Callable<Integer> {
             engines.forEach(engine -> output.printf(" %.2f |", engine.getBytesPerPair()));
             output.printf("%n%n");
             printRoofline(output, orthant, comparison, bandwidths);
+            printNewQueries(output, orthant, generateQueries(seed + 2, source, NEW_QUERIES_PER_ROUND * roundCount));
         } finally {
             engines.forEach(Engine::close);
         }
         threadCounts.forEach(threadCount -> printThroughput(output, orthant, queries, threadCount));
         return 0;
+    }
+
+    private static List<Query> generateQueries(long querySeed, TagSource source, int queryCount) {
+        QueryGenerator generator = new QueryGenerator(querySeed, source.tagCount());
+        return LongStream.range(0, queryCount)
+                .mapToObj(generator::generateQuery)
+                .toList();
+    }
+
+    /** The rounds repeat their queries, which favors the tag cache; these run only once. */
+    private static void printNewQueries(PrintWriter output, OrthantEngine orthant, List<Query> queries) {
+        long nanos = 0;
+        for (Query query : queries) {
+            orthant.prepareQuery();
+            long start = System.nanoTime();
+            orthant.count(query);
+            nanos += System.nanoTime() - start;
+        }
+        output.printf(
+                "Reference mix, %d queries that run only once: %.3g ms per query%n",
+                queries.size(), (double) nanos / 1e6 / queries.size());
     }
 
     private TagSource createSource() throws IOException {

@@ -14,6 +14,7 @@ import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.SegmentFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
@@ -67,7 +68,7 @@ final class StoredRange {
     }
 
     /** Applies the range's share of each request as one batch. */
-    void applyUpdates(List<UpdatePairs> requests) throws IOException {
+    void applyUpdates(List<UpdatePairs> requests) {
         UpdateBatch.Builder builder = new UpdateBatch.Builder();
         for (UpdatePairs pairs : requests) {
             for (int index = 0; index < pairs.getPairCount(); index++) {
@@ -79,7 +80,11 @@ final class StoredRange {
             }
             applyBatch(store, builder.build(), totals.updateNanos, totals.updatedPairs);
             if (store.getDeltaBytes() > MAX_DELTA_BYTES) {
-                runCheckpoint();
+                try {
+                    runCheckpoint();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
             }
         }
     }

@@ -26,6 +26,7 @@ class PeerBenchmarkTest {
                         "--peers=ROARING",
                         "--update-seconds=2",
                         "--queries=2",
+                        "--cache-warm-up-queries=300",
                         "--rounds=1");
         assertThat(exitCode).isZero();
         assertThat(output.toString()).contains("1,000,000 updates", "| Orthant | RoaringBitmap |", "| Reference mix |");

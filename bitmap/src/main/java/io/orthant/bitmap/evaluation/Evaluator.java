@@ -6,6 +6,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagCache;
 import io.orthant.bitmap.storage.TagCursor;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.ArrayList;
@@ -29,10 +30,21 @@ public final class Evaluator {
     /** An audience keeps this many chunks as bitsets (2 MiB), and further ones only where a list would be longer. */
     private static final int MAX_AUDIENCE_BITSETS = 256;
 
+    private static final TagCache SHARED_CACHE = TagCache.createDefault();
+
     private static final ThreadLocal<Evaluator> EVALUATORS = ThreadLocal.withInitial(Evaluator::new);
 
-    private final Workspace workspace = new Workspace();
+    private final Workspace workspace;
     private final long[] words = new long[Bitsets.WORDS];
+
+    /** Uses the tag cache of the process. */
+    public Evaluator() {
+        this(SHARED_CACHE);
+    }
+
+    public Evaluator(TagCache cache) {
+        workspace = new Workspace(cache);
+    }
 
     public static Evaluator getForCurrentThread() {
         return EVALUATORS.get();

@@ -9,6 +9,7 @@ import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.storage.TagCache;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,8 +56,9 @@ final class WarmUp {
     private void runRounds() throws IOException {
         loadTags();
         List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
-        Evaluator evaluator = new Evaluator();
+        List<Evaluator> evaluators = List.of(new Evaluator(), new Evaluator(new TagCache(0)));
         for (int round = 0; round < ROUND_COUNT; round++) {
+            Evaluator evaluator = evaluators.get(round % 3 / 2);
             if (round % 8 == 0) {
                 ByteArrayOutputStream output = new ByteArrayOutputStream();
                 Checkpoint checkpoint = store.beginCheckpoint(round % 32 == 0);

@@ -4,6 +4,7 @@ import io.orthant.bitmap.kernel.BitsetLoader;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagCache;
 import io.orthant.bitmap.storage.TagCursor;
 import io.orthant.bitmap.storage.TagKey;
 import java.lang.ref.Reference;
@@ -35,6 +36,7 @@ final class Workspace implements AutoCloseable {
     final FusedPass pass = new FusedPass();
     final BitsetLoader loader = new BitsetLoader();
 
+    private final TagCache cache;
     private final Scratch windowBlocks = new Scratch();
     private final List<TagCursor> cursors = new ArrayList<>();
     private int usedCursorCount;
@@ -46,6 +48,10 @@ final class Workspace implements AutoCloseable {
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private int prefetchSink;
 
+    Workspace(TagCache cache) {
+        this.cache = cache;
+    }
+
     /** Makes the plans that are bound from now on, all to the same version, open each tag only once. */
     void shareCursors() {
         sharedCursors = new HashMap<>();
@@ -53,7 +59,7 @@ final class Workspace implements AutoCloseable {
 
     /** Opens cursors for the tags of {@code plan}. */
     Node bind(Plan plan, RangeVersion version) {
-        prefetchSink += version.prefetch(plan.keys);
+        prefetchSink += cache.prefetch(version, plan.keys);
         return bindIntersection(plan.root, version);
     }
 
@@ -143,7 +149,7 @@ final class Workspace implements AutoCloseable {
         TagCursor cursor = sharedCursors == null ? null : sharedCursors.get(key);
         if (cursor == null) {
             cursor = acquireCursor();
-            cursor.open(version, key);
+            cursor.openCached(version, key, cache);
             if (sharedCursors != null) {
                 sharedCursors.put(key, cursor);
             }

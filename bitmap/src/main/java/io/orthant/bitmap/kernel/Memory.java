@@ -74,6 +74,11 @@ public final class Memory {
         return sum;
     }
 
+    /** The extents may overlap. */
+    static void move(long target, long source, long byteCount) {
+        MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, byteCount);
+    }
+
     public static void read(long address, byte[] target) {
         MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, target, 0, target.length);
     }

@@ -84,14 +84,36 @@ public final class ValueLists {
     /** Sets the bit of each value that occurs in the sorted, non-empty {@code members}, and maybe of other members. */
     public static void search(long target, long members, int memberCount, long values, int count) {
         for (int index = 0; index < count; index++) {
-            int value = getValue(values, index);
-            int position = 0;
-            for (int length = memberCount; length > 1; length -= length >>> 1) {
-                int half = length >>> 1;
-                position += half & ~((value - getValue(members, position + half)) >> 31);
-            }
-            Bitsets.setBit(target, getValue(members, position));
+            Bitsets.setBit(target, getValue(members, findFloor(members, memberCount, getValue(values, index))));
         }
+    }
+
+    /** Adds {@code value} to the sorted {@code values}, which have room for it, or removes it; returns the new count. */
+    public static int editSorted(long values, int count, int value, boolean isAdd) {
+        int index = findFloor(values, count, value);
+        index += count > 0 && getValue(values, index) < value ? 1 : 0;
+        if (isAdd == (index < count && getValue(values, index) == value)) {
+            return count;
+        }
+        long address = values + (long) index * Character.BYTES;
+        long tailBytes = (long) (count - index) * Character.BYTES;
+        if (isAdd) {
+            Memory.move(address + Character.BYTES, address, tailBytes);
+            putValue(values, index, value);
+            return count + 1;
+        }
+        Memory.move(address, address + Character.BYTES, tailBytes - Character.BYTES);
+        return count - 1;
+    }
+
+    /** Returns the index of the last of the sorted {@code values} that is at most {@code value}, or else 0. */
+    private static int findFloor(long values, int count, int value) {
+        int index = 0;
+        for (int length = count; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            index += half & ~((value - getValue(values, index + half)) >> 31);
+        }
+        return index;
     }
 
     /** Keeps the values whose bit equals {@code expectedBit}, and returns their count. */

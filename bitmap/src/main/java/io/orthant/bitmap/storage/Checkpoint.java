@@ -47,6 +47,8 @@ public final class Checkpoint {
         boolean hasReadRetainedFiles;
         try {
             hasReadRetainedFiles = writeRecords(writer, scratch);
+            DeltaCursor changes = new DeltaCursor();
+            version.cachedTags.forEach(tag -> tag.tryUpdate(version, changes, scratch));
         } catch (RuntimeException e) {
             verifyFiles(List.of(version.layers));
             throw e;

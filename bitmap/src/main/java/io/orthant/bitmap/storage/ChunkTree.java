@@ -1,5 +1,7 @@
 package io.orthant.bitmap.storage;
 
+import java.util.function.LongPredicate;
+
 /**
  * A tag's {@link EditLog}s by chunk index: a radix tree of 16-way branches with path compression, in {@link
  * DeltaMemory}. The 16 chunks of a typical range need one branch. Insertions only add nodes, so readers need no lock.
@@ -72,6 +74,31 @@ final class ChunkTree {
             }
         }
         return 0;
+    }
+
+    /** Passes the chunk index of each log with a change after {@code sequence} to {@code visitor}, until it returns false. */
+    static boolean visitChangedLogs(DeltaMemory memory, int node, int sequence, LongPredicate visitor) {
+        int[] page = memory.getPage(node);
+        int offset = DeltaMemory.getOffset(node);
+        if (page[offset + KIND] >= 0) {
+            return page[offset + EditLog.LAST_SEQUENCE] <= sequence || visitor.test(getChunkIndex(page, offset));
+        }
+        // No branch depends on these loads, so their cache misses overlap.
+        int candidates = 0;
+        for (int digit = 0; digit < CHILD_COUNT; digit++) {
+            int child = DeltaMemory.get(page, offset + CHILDREN + digit);
+            int[] childPage = memory.getPage(child);
+            int childOffset = DeltaMemory.getOffset(child);
+            int age = sequence - childPage[childOffset + EditLog.LAST_SEQUENCE];
+            candidates |= (childPage[childOffset + KIND] | age) >>> 31 << digit;
+        }
+        for (; candidates != 0; candidates &= candidates - 1) {
+            int child = DeltaMemory.get(page, offset + CHILDREN + Integer.numberOfTrailingZeros(candidates));
+            if (!visitChangedLogs(memory, child, sequence, visitor)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the address that holds the log of a chunk, or 0 in its place; adds a branch if it has to. */

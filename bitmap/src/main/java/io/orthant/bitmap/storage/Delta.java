@@ -15,9 +15,9 @@ final class Delta extends Layer {
     private final int lastRecord;
     private final long byteCount;
 
-    /** Creates an empty delta. */
-    Delta() {
-        this(new DeltaTags(), 0, false, false);
+    /** Creates an empty delta that follows {@code startPosition} batches. */
+    Delta(long startPosition) {
+        this(new DeltaTags(startPosition), 0, false, false);
     }
 
     /** Only the writer of {@code tags} may call this. */
@@ -37,6 +37,25 @@ final class Delta extends Layer {
 
     long getByteCount() {
         return byteCount;
+    }
+
+    long getStartPosition() {
+        return tags.startPosition;
+    }
+
+    /** Returns the number of batches in this and the range's earlier deltas. */
+    long getPosition() {
+        return tags.startPosition + sequence;
+    }
+
+    /** Returns false only if this delta has no change of the tag after {@code position}. */
+    boolean hasChangedSince(TagKey key, long position) {
+        int lastSequence = tags.memory.get(tags.findGeneration(key, sequence) + DeltaTags.LAST_SEQUENCE);
+        return tags.startPosition + lastSequence > position;
+    }
+
+    boolean hasDeletedUsersSince(long position) {
+        return hasDeletedUsers && hasChangedSince(TagKey.DELETED_USERS, position);
     }
 
     @Override

@@ -8,14 +8,19 @@ import io.orthant.bitmap.kernel.ValueLists;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a tag's {@link EditLog}s in a heap delta. */
 final class DeltaCursor extends LayerCursor {
     private static final DeltaMemory NO_MEMORY = new DeltaMemory();
 
+    /** Keeps the JIT from removing loads. */
+    int prefetchSink;
+
     private DeltaMemory memory = NO_MEMORY;
     private int sequence;
+    private int generation;
     private int root;
 
     // The current log. Its page is looked up on each use, since storing a reference costs a write barrier.
@@ -30,7 +35,7 @@ final class DeltaCursor extends LayerCursor {
         Delta delta = (Delta) layer;
         memory = delta.tags.memory;
         sequence = delta.sequence;
-        int generation = delta.tags.findGeneration(key, sequence);
+        generation = delta.tags.findGeneration(key, sequence);
         root = memory.get(generation + DeltaTags.ROOT);
         return delta.tags.getState(generation, sequence);
     }
@@ -180,6 +185,42 @@ final class DeltaCursor extends LayerCursor {
             }
         }
         return sum;
+    }
+
+    boolean hasGenerationSince(int since) {
+        return memory.get(generation + DeltaTags.SEQUENCE) > since;
+    }
+
+    /** See {@link ChunkTree#visitChangedLogs}. The changes may be newer than the cursor's version. */
+    boolean visitChunksChangedSince(int since, LongPredicate visitor) {
+        return ChunkTree.visitChangedLogs(memory, root, since, visitor);
+    }
+
+    boolean hasContainerSince(int since) {
+        return memory.get(container + EditLog.CONTAINER_SEQUENCE) > since;
+    }
+
+    /** Restricts the current entry to the edits after the sequence number {@code since}. */
+    void skipEditsThrough(int since) {
+        int[] page = memory.getPage(log);
+        int capacity = EditLog.getCapacity(memory, log);
+        int first = end;
+        addCount = 0;
+        while (first > start && page[first - 1 + capacity] > since) {
+            addCount += getAddBit(page[--first]);
+        }
+        start = first;
+        removeCount = end - start - addCount;
+    }
+
+    /** Applies the edits to {@code count} sorted values with room for the adds, and returns the new count. */
+    int applyEditsToValues(long values, int count) {
+        int[] page = memory.getPage(log);
+        int newCount = count;
+        for (int index = start; index < end; index++) {
+            newCount = ValueLists.editSorted(values, newCount, (char) page[index], getAddBit(page[index]) == 1);
+        }
+        return newCount;
     }
 
     private void skipNewerEdits() {

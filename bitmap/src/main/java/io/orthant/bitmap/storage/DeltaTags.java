@@ -24,13 +24,16 @@ final class DeltaTags {
 
     // The fields of a generation.
     static final int ROOT = 0;
-    private static final int SEQUENCE = 1;
+    static final int SEQUENCE = 1;
     private static final int PREVIOUS = 2;
     private static final int STATE = 3;
     /** For REDUCED, the sequence number from which it counts as EDITED. */
     private static final int FIRST_ADD_SEQUENCE = 4;
 
-    private static final int GENERATION_LENGTH = 5;
+    /** The sequence number of the last change, which tells a {@link CachedTag} whether it is current. */
+    static final int LAST_SEQUENCE = 5;
+
+    private static final int GENERATION_LENGTH = 6;
 
     private static final TagState[] STATES = TagState.values();
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -40,6 +43,9 @@ final class DeltaTags {
 
     final DeltaMemory memory = new DeltaMemory();
 
+    /** The number of batches in the range's earlier deltas. */
+    final long startPosition;
+
     /** A hash above a record's address; at most half full. */
     private volatile long[] slots = new long[8];
 
@@ -48,6 +54,10 @@ final class DeltaTags {
 
     /** Readers extend it when they need it, which keeps sorting off the write path. */
     private volatile Order order = new Order(new int[0], 0);
+
+    DeltaTags(long startPosition) {
+        this.startPosition = startPosition;
+    }
 
     long getByteCount() {
         return recordCount == 0 ? 0 : memory.getByteCount() + (long) slots.length * Long.BYTES;
@@ -82,6 +92,7 @@ final class DeltaTags {
         record = record == 0 ? addRecord(key) : record;
         int generation = memory.allocate(GENERATION_LENGTH);
         memory.set(generation + SEQUENCE, sequence);
+        memory.set(generation + LAST_SEQUENCE, sequence);
         memory.set(generation + PREVIOUS, memory.get(record + GENERATION));
         memory.set(generation + STATE, state.ordinal());
         memory.set(generation + FIRST_ADD_SEQUENCE, Integer.MAX_VALUE);

@@ -52,13 +52,13 @@ final class DeltaWriter implements AutoCloseable {
 
     /** The last layer of {@code version} must be the newest state of its delta; the version itself stays as it is. */
     DeltaWriter(RangeVersion version) {
-        Delta delta = (Delta) version.layers[version.layers.length - 1];
+        Delta delta = version.getTopDelta();
         tags = delta.tags;
         memory = tags.memory;
         sequence = delta.sequence + 1;
         hasDeletedUsers = delta.hasDeletedUsers();
         hasDroppedTags = delta.hasDroppedTags;
-        current = new RangeVersion(version.getInterval(), version.layers.clone());
+        current = new RangeVersion(version.getInterval(), version.layers.clone(), version.cachedTags);
         refreshDelta();
     }
 
@@ -340,7 +340,9 @@ final class DeltaWriter implements AutoCloseable {
         }
     }
 
+    /** Precedes every change of a log. */
     private int locateLog(int generation, long chunkIndex) {
+        memory.set(generation + DeltaTags.LAST_SEQUENCE, sequence);
         return ChunkTree.provideSlot(memory, generation + DeltaTags.ROOT, chunkIndex);
     }
 

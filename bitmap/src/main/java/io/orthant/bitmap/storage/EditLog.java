@@ -22,7 +22,7 @@ final class EditLog {
     static final int SIZE = ChunkTree.KIND;
 
     static final int CONTAINER = 3;
-    /** The number of removes and the sequence number of the last edit spare most readers a look at the edits. */
+    /** The number of removes and the sequence number of the last change spare most readers a look at the edits. */
     static final int REMOVE_COUNT = 4;
 
     static final int LAST_SEQUENCE = 5;
@@ -80,6 +80,7 @@ final class EditLog {
         MemorySegment.copy(
                 container, 1, memory.getSegment(stored), ValueLayout.JAVA_CHAR, PAYLOAD * Integer.BYTES, length);
         memory.set(log + CONTAINER, stored);
+        memory.set(log + LAST_SEQUENCE, sequence);
         memory.set(slot, log);
     }
 

@@ -24,7 +24,6 @@ final class FileCursor extends LayerCursor {
     private long keys;
     private long payloads;
     private int position;
-    private long payload;
 
     @Override
     @Nullable

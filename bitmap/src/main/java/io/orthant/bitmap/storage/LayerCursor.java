@@ -11,6 +11,8 @@ abstract sealed class LayerCursor permits FileCursor, DeltaCursor {
     int encoding;
     /** The container's payload length in 16-bit units. */
     int length;
+    /** The payload's address; 0 if it is on the heap. */
+    long payload;
 
     int removeCount;
     int addCount;

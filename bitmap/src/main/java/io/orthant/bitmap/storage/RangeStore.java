@@ -54,7 +54,7 @@ public final class RangeStore {
         if (files.size() > TagCursor.MAX_LAYERS - 2) {
             throw new IllegalArgumentException("too many segment files: " + files.size());
         }
-        return new RangeStore(interval, files, new Delta());
+        return new RangeStore(interval, files, new Delta(0));
     }
 
     /** Applies a batch whose IDs lie inside the range. If this throws, the store must be discarded. */
@@ -90,9 +90,9 @@ public final class RangeStore {
         }
         IdInterval left = new IdInterval(interval.firstId(), atId - 1);
         IdInterval right = new IdInterval(atId, interval.lastId());
-        RangeStore other = new RangeStore(right, files, mergeDeltas(right, List.of(new Delta()), listDeltas()));
+        RangeStore other = new RangeStore(right, files, mergeDeltas(right, List.of(new Delta(0)), listDeltas()));
         List<Delta> deltas = new ArrayList<>(listDeltas());
-        Delta whole = deltas.set(deltas.size() - 1, new Delta());
+        Delta whole = deltas.set(deltas.size() - 1, new Delta(deltas.getLast().getStartPosition()));
         deltas.set(deltas.size() - 1, mergeDeltas(left, deltas, List.of(whole)));
         version = createVersion(left, files, deltas);
         sharedFileShare = computeSharedFileShare(left, files);
@@ -142,8 +142,8 @@ public final class RangeStore {
                 || exceedsBaseFile(writtenDeltaBytes, 1)
                 || exceedsBaseFile(getDeltaFileBytes() + getDeltaBytes(), MAX_DELTA_RATIO);
         runningCheckpoint = new Checkpoint(version, isCompaction ? List.of() : List.of(files.getFirst()));
-        version =
-                createVersion(version.getInterval(), files, List.of(listDeltas().getLast(), new Delta()));
+        Delta frozen = version.getTopDelta();
+        replaceLayers(List.of(frozen, new Delta(frozen.getPosition())));
         return runningCheckpoint;
     }
 
@@ -153,7 +153,7 @@ public final class RangeStore {
         Delta delta = listDeltas().getLast();
         files = Stream.concat(checkpoint.getRetainedFiles().stream(), Stream.of(file))
                 .toList();
-        version = createVersion(version.getInterval(), files, List.of(delta));
+        replaceLayers(List.of(delta));
         sharedFileShare = computeSharedFileShare(version.getInterval(), files);
         writtenDeltaBytes = checkpoint.isCompaction() ? 0 : writtenDeltaBytes + file.getByteCount();
     }
@@ -164,6 +164,11 @@ public final class RangeStore {
         List<Delta> deltas = listDeltas();
         Delta merged = mergeDeltas(version.getInterval(), deltas.subList(0, 1), deltas.subList(1, 2));
         version = createVersion(version.getInterval(), files, List.of(merged));
+    }
+
+    /** Keeps the cached tags, since neither the content nor the position changes. */
+    private void replaceLayers(List<Delta> deltas) {
+        version = new RangeVersion(version.getInterval(), stackLayers(files, deltas), version.cachedTags);
     }
 
     private void endCheckpoint(Checkpoint checkpoint) {
@@ -214,8 +219,11 @@ public final class RangeStore {
     }
 
     private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {
-        return new RangeVersion(
-                interval, Stream.concat(files.stream(), deltas.stream()).toArray(Layer[]::new));
+        return new RangeVersion(interval, stackLayers(files, deltas));
+    }
+
+    private static Layer[] stackLayers(List<SegmentFile> files, List<Delta> deltas) {
+        return Stream.concat(files.stream(), deltas.stream()).toArray(Layer[]::new);
     }
 
     private static boolean isChunkBound(long id) {

@@ -6,6 +6,8 @@ import java.lang.ref.Reference;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,15 @@ public final class RangeVersion {
     /** Oldest first. */
     final Layer[] layers;
 
+    /** Shared by the versions of one store, as long as equal positions of their deltas imply equal content. */
+    final Set<CachedTag> cachedTags;
+
     RangeVersion(IdInterval interval, Layer[] layers) {
+        this(interval, layers, ConcurrentHashMap.newKeySet());
+    }
+
+    RangeVersion(IdInterval interval, Layer[] layers, Set<CachedTag> cachedTags) {
+        this.cachedTags = cachedTags;
         this.interval = interval;
         this.layers = layers;
     }
@@ -67,19 +77,6 @@ public final class RangeVersion {
                         (!mayHaveDroppedTags && layers[names.getOldestLayer()] instanceof SegmentFile) || hasTag(key));
     }
 
-    /** Overlaps the cache misses of opening cursors on {@code keys}. The result means nothing, but must be consumed. */
-    public int prefetch(TagKey[] keys) {
-        try {
-            int sum = 0;
-            for (Layer layer : layers) {
-                sum += layer.prefetch(keys);
-            }
-            return sum;
-        } finally {
-            Reference.reachabilityFence(this);
-        }
-    }
-
     /** Returns a hash of the tags, their members and the known users that does not depend on the layers. Reads all. */
     public long computeDigest() {
         TagCursor cursor = new TagCursor(new Scratch());
@@ -108,6 +105,31 @@ public final class RangeVersion {
         } finally {
             Reference.reachabilityFence(cursor);
         }
+    }
+
+    /** See {@link Layer#prefetch}. */
+    int prefetchDeltas(TagKey[] keys) {
+        int sum = 0;
+        for (Layer layer : layers) {
+            sum += layer instanceof Delta ? layer.prefetch(keys) : 0;
+        }
+        return sum;
+    }
+
+    int prefetchFiles(TagKey[] keys) {
+        try {
+            int sum = 0;
+            for (Layer layer : layers) {
+                sum += layer instanceof SegmentFile ? layer.prefetch(keys) : 0;
+            }
+            return sum;
+        } finally {
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    Delta getTopDelta() {
+        return (Delta) layers[layers.length - 1];
     }
 
     boolean hasTombstones() {

@@ -29,6 +29,7 @@ public final class TagCursor {
     private static final LayerCursor[] NO_CURSORS = {};
 
     private final Scratch scratch;
+    private final DeltaCursor changes = new DeltaCursor();
 
     @SuppressWarnings("unused") // Keeps the files mapped.
     private @Nullable RangeVersion version;
@@ -40,12 +41,19 @@ public final class TagCursor {
     private int tagLayers;
     private int deletingLayers;
     private boolean isReplaced;
+    /** Acquired, and read instead of the layers. */
+    private @Nullable CachedTag cached;
 
     // The loaded chunk.
     private long chunkIndex;
     private int maxCardinality;
     private int containerLayer;
     private int encoding;
+    /** In 16-bit units. */
+    private int length;
+    /** 0 unless the container is in native memory. */
+    private long payload;
+
     private int editLayers;
     private int maskingLayers;
     private int removeCount;
@@ -58,6 +66,7 @@ public final class TagCursor {
 
     /** Moves to a tag and returns whether it exists; an unknown tag reads as empty. */
     public boolean open(RangeVersion newVersion, TagKey key) {
+        releaseCachedTag();
         version = newVersion;
         Layer[] layers = newVersion.layers;
         firstChunk = newVersion.getInterval().firstId() >>> IdInterval.CHUNK_BITS;
@@ -82,8 +91,30 @@ public final class TagCursor {
         return exists;
     }
 
+    /** Moves to a tag, which it reads from {@code cache} if possible. The caller must {@link #close} the cursor. */
+    public void openCached(RangeVersion newVersion, TagKey key, TagCache cache) {
+        releaseCachedTag();
+        CachedTag tag = cache.findTag(newVersion, key);
+        if (tag != null && tag.tryAcquire(newVersion, key, changes, scratch)) {
+            cached = tag;
+        } else {
+            open(newVersion, key);
+            // A copy of a single file's record would be no faster.
+            boolean isLayered = Integer.bitCount(tagLayers | deletingLayers) > 1
+                    || (tagLayers != 0 && cursors[getLowest(tagLayers)] instanceof DeltaCursor);
+            if (tag == null && isLayered) {
+                cached = cache.recordMiss(newVersion, key, this);
+            }
+        }
+        chunkIndex = -1;
+        editLayers = 0;
+        maskingLayers = 0;
+        removeCount = 0;
+    }
+
     /** Releases the version, so that an idle cursor does not keep old files mapped. */
     public void close() {
+        releaseCachedTag();
         version = null;
         tagLayers = 0;
         closeAll(cursors);
@@ -93,6 +124,9 @@ public final class TagCursor {
     /** Returns a chunk index from {@code from} on with no member in between, or {@link #NO_CHUNK}. Unloads the chunk. */
     public long findNextChunk(long from) {
         chunkIndex = -1;
+        if (cached != null) {
+            return cached.findNextChunk(from);
+        }
         long next = NO_CHUNK;
         for (int layers = tagLayers; layers != 0; layers &= layers - 1) {
             next = Math.min(next, cursors[getLowest(layers)].findNextChunk(Math.max(from, firstChunk)));
@@ -110,7 +144,20 @@ public final class TagCursor {
             return maxCardinality;
         }
         chunkIndex = newChunkIndex;
+        if (cached == null) {
+            return loadLayers(newChunkIndex);
+        }
+        long entry = cached.getEntry(newChunkIndex);
+        payload = cached.getPayloadAddress(entry);
+        length = CachedTag.getLength(entry);
+        encoding = CachedTag.isBitset(entry) ? Containers.BITSET : Containers.ARRAY;
+        maxCardinality = CachedTag.isBitset(entry) ? Bitsets.BITS : length;
+        return maxCardinality;
+    }
+
+    private int loadLayers(long newChunkIndex) {
         encoding = LayerCursor.NO_CONTAINER;
+        length = 0;
         containerLayer = -1;
         editLayers = 0;
         removeCount = 0;
@@ -126,7 +173,9 @@ public final class TagCursor {
                 if (cursor.encoding != LayerCursor.NO_CONTAINER) {
                     containerLayer = layer;
                     encoding = cursor.encoding;
-                    bound += encoding == Containers.ARRAY ? cursor.length : Bitsets.BITS;
+                    length = cursor.length;
+                    payload = encoding == Containers.FULL ? Bitsets.FULL : cursor.payload;
+                    bound += encoding == Containers.ARRAY ? length : Bitsets.BITS;
                     break;
                 }
             }
@@ -147,6 +196,9 @@ public final class TagCursor {
      */
     public int prefetch(long from) {
         chunkIndex = -1;
+        if (cached != null) {
+            return cached.prefetch(from);
+        }
         int sum = 0;
         for (int layers = tagLayers; layers != 0; layers &= layers - 1) {
             sum += cursors[getLowest(layers)].prefetch(from);
@@ -166,9 +218,7 @@ public final class TagCursor {
 
     /** Returns the address of the chunk's bitset without its edits, or 0 if it has none outside the heap. */
     public long getMappedBitset() {
-        return isBitset() && (encoding == Containers.FULL || cursors[containerLayer] instanceof FileCursor)
-                ? locatePayload(0)
-                : 0;
+        return isBitset() ? payload : 0;
     }
 
     public boolean hasEdits() {
@@ -206,25 +256,23 @@ public final class TagCursor {
             return;
         }
         saveBits(bitset);
-        if (containerLayer >= 0) {
-            cursors[containerLayer].addContainerTo(bitset, scratch);
-        }
+        addContainerTo(bitset);
         applyEdits(bitset);
     }
 
     /** Like {@link #addTo}, but the result is defined only for the {@code count} values at {@code candidates}. */
     public void addCandidatesTo(long bitset, long candidates, int count) {
-        boolean isSearched = encoding == Containers.ARRAY && cursors[containerLayer].length > count * SEARCH_RATIO;
+        boolean isSearched = encoding == Containers.ARRAY && length > count * SEARCH_RATIO;
         if (maskingLayers != 0 || !(isSearched || encoding == Containers.BITSET || encoding == Containers.FULL)) {
             addTo(bitset);
             return;
         }
         saveBits(bitset);
-        long payload = locatePayload(scratch.push());
+        long source = locatePayload(scratch.push());
         if (isSearched) {
-            ValueLists.search(bitset, payload, cursors[containerLayer].length, candidates, count);
+            ValueLists.search(bitset, source, length, candidates, count);
         } else {
-            ValueLists.gather(bitset, payload, candidates, count);
+            ValueLists.gather(bitset, source, candidates, count);
         }
         scratch.pop();
         applyEdits(bitset);
@@ -251,11 +299,9 @@ public final class TagCursor {
     /** Like {@link #appendValues}, but ignores removes and keeps duplicates. */
     public int appendLists(long values, int count) {
         int end = count;
-        if (containerLayer >= 0) {
-            LayerCursor cursor = cursors[containerLayer];
-            ValueLists.copy(
-                    values, end, cursor.getPayloadAddress(values + (long) end * Character.BYTES), cursor.length);
-            end += cursor.length;
+        if (encoding != LayerCursor.NO_CONTAINER) {
+            ValueLists.copy(values, end, locatePayload(values + (long) end * Character.BYTES), length);
+            end += length;
         }
         for (int layers = editLayers; layers != 0; layers &= layers - 1) {
             LayerCursor cursor = cursors[getLowest(layers)];
@@ -305,8 +351,7 @@ public final class TagCursor {
     }
 
     int getByteCount() {
-        return Character.BYTES
-                * ((containerLayer < 0 ? 0 : cursors[containerLayer].length) + Edits.getCount(readEdits()));
+        return Character.BYTES * (length + Edits.getCount(readEdits()));
     }
 
     /** Returns the chunk's members as a container, which may be empty. */
@@ -314,15 +359,28 @@ public final class TagCursor {
         if (containerLayer >= 0 && (editLayers | maskingLayers) == 0) {
             return cursors[containerLayer].readContainer();
         }
-        if (maxCardinality < Bitsets.BITS && maskingLayers == 0) {
-            char[] values = containerLayer < 0 ? Containers.EMPTY : cursors[containerLayer].readContainer();
-            return Containers.encodeValues(Edits.applyToValues(values, readEdits()), scratch);
+        if (maxCardinality < Bitsets.BITS) {
+            return Containers.encodeValues(readValues(), scratch);
         }
         long bitset = scratch.pushCleared();
         addTo(bitset);
         char[] container = Containers.encodeBitset(bitset);
         scratch.pop();
         return container;
+    }
+
+    /** Returns a new array with the sorted members from index 1 on. The chunk must consist of lists of values. */
+    char[] readValues() {
+        if (maskingLayers == 0) {
+            char[] values = containerLayer < 0 ? Containers.EMPTY : cursors[containerLayer].readContainer();
+            return Edits.applyToValues(values, readEdits());
+        }
+        long bitset = scratch.pushCleared();
+        addTo(bitset);
+        char[] values = new char[1 + Bitsets.count(bitset)];
+        Bitsets.copyValues(bitset, values, 1);
+        scratch.pop();
+        return values;
     }
 
     /** Returns the combined edits above the chunk's container, without the users that later layers delete. */
@@ -342,7 +400,21 @@ public final class TagCursor {
     }
 
     private long locatePayload(long staging) {
-        return encoding == Containers.FULL ? Bitsets.FULL : cursors[containerLayer].getPayloadAddress(staging);
+        return payload != 0 ? payload : cursors[containerLayer].getPayloadAddress(staging);
+    }
+
+    private void addContainerTo(long bitset) {
+        if (encoding != LayerCursor.NO_CONTAINER) {
+            Containers.addTo(bitset, encoding, locatePayload(scratch.push()), length);
+            scratch.pop();
+        }
+    }
+
+    private void releaseCachedTag() {
+        if (cached != null) {
+            cached.release();
+            cached = null;
+        }
     }
 
     /**
@@ -378,9 +450,7 @@ public final class TagCursor {
     /** The slow path for a chunk with deleted users, until the next compaction. */
     private void addMaskedTo(long bitset) {
         long members = scratch.pushCleared();
-        if (containerLayer >= 0) {
-            cursors[containerLayer].addContainerTo(members, scratch);
-        }
+        addContainerTo(members);
         for (int layers = maskingLayers; layers != 0; layers &= layers - 1) {
             Bitsets.removeAll(members, pushDeletedUsers(getLowest(layers)));
             scratch.pop();

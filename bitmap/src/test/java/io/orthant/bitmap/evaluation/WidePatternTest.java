@@ -7,6 +7,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.TagCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ class WidePatternTest {
     void boundsCursorsOfTheLargestExpressions() {
         for (String text :
                 List.of(repeat(500, " AND ", "ANY(t*, t%d)"), "AT_LEAST(2, " + repeat(1_000, ", ", "t*") + ")")) {
-            try (Workspace workspace = new Workspace()) {
+            try (Workspace workspace = new Workspace(new TagCache(0))) {
                 workspace.bind(Plan.compile(ExpressionParser.parse(text)), store.getVersion());
                 assertThat(workspace.getUsedCursorCount()).isLessThan(Workspace.MAX_CURSORS);
             }

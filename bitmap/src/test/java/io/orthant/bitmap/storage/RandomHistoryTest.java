@@ -33,18 +33,26 @@ class RandomHistoryTest {
     /** Around the limits of candidate lists, edits, arrays and ID set arrays. */
     private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 500, 513, 1_290, 4_200, 40_000};
 
-    private final Evaluator evaluator = new Evaluator();
+    /** No cache, one that evicts often, and one that keeps everything. The last two admit a tag at its first read. */
+    private static final List<TagCache> CACHES =
+            List.of(new TagCache(0), new TagCache(256 << 10, 1), new TagCache(64 << 20, 1));
+
+    private Evaluator evaluator;
     private SplittableRandom random;
+    private boolean isCompact;
     private long[] chunks;
     private RangeStore store;
     private ReferenceModel model;
     private Checkpoint checkpoint;
     private RangeVersion checkpointVersion;
 
-    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void matchesReferenceModel(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
-        chunks = random.ints(1 + random.nextInt(4), 0, CHUNKS.length)
+        evaluator = new Evaluator(pick(CACHES));
+        // Only tags within a few hundred chunks are cached.
+        isCompact = random.nextBoolean();
+        chunks = random.ints(1 + random.nextInt(4), 0, isCompact ? 5 : CHUNKS.length)
                 .mapToLong(index -> CHUNKS[index])
                 .toArray();
         store = Stores.createStore();
@@ -64,6 +72,9 @@ class RandomHistoryTest {
                 default -> applyBatch();
             }
             checkQueries(store.getVersion(), model);
+            if (random.nextInt(8) == 0) {
+                checkQueries(oldVersion, oldModel);
+            }
         }
         checkContent(store.getVersion(), model);
         checkContent(oldVersion, oldModel);
@@ -103,7 +114,7 @@ class RandomHistoryTest {
             };
             values.forEach(value -> ids.add(baseId + value));
         }
-        if (random.nextInt(10) == 0) {
+        if (!isCompact && random.nextInt(10) == 0) {
             random.longs(5, 0, Long.MAX_VALUE).forEach(ids);
         }
         return ids.build().filter(store.getVersion().getInterval()::contains).toArray();

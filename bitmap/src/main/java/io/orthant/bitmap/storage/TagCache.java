@@ -1,0 +1,151 @@
+package io.orthant.bitmap.storage;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.ValueLists;
+import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bounded native memory of all {@link CachedTag}s, and the decision which tags get one (journal/tag-cache.md). It is
+ * a ring of slabs that are allocated on first use, reused in FIFO order and never freed. Thread-safe.
+ */
+public final class TagCache {
+    /** Zeroing a larger slab would delay a count by several milliseconds. */
+    private static final int MAX_SLAB_BYTES = 4 << 20;
+
+    private static final int MIN_SLAB_COUNT = 4;
+
+    /** Limits the heap objects of the cached tags to about a tenth of the capacity. */
+    private static final int MIN_ENTRY_BYTES = 2 << 10;
+
+    /** Copying a tag costs about two reads of its layers, so a copy that is never read adds at most a quarter. */
+    private static final int ADMISSION_READ_COUNT = 8;
+
+    /** 16 MiB of heap. */
+    private static final int MAX_INDEX_SLOTS = 1 << 21;
+
+    private record Slab(long address, List<CachedTag> tags) {}
+
+    private final int slabBytes;
+    private final long slabCount;
+    private final int admissionReadCount;
+    private final TagCacheIndex index;
+    private final List<Slab> slabs = new ArrayList<>();
+    private int slabIndex = -1;
+    private int freeBytes;
+
+    /** @param capacityBytes 0 disables the cache */
+    public TagCache(long capacityBytes) {
+        this(capacityBytes, ADMISSION_READ_COUNT);
+    }
+
+    TagCache(long capacityBytes, int admissionReadCount) {
+        if (capacityBytes < 0) {
+            throw new IllegalArgumentException("capacityBytes of the tag cache is negative: " + capacityBytes);
+        }
+        this.admissionReadCount = admissionReadCount;
+        slabBytes = (int) Math.min(MAX_SLAB_BYTES, capacityBytes / MIN_SLAB_COUNT) & -Bitsets.ALIGNMENT;
+        slabCount = slabBytes < MIN_ENTRY_BYTES ? 0 : capacityBytes / slabBytes;
+        index = new TagCacheIndex(Math.clamp(capacityBytes / MIN_ENTRY_BYTES, 1, MAX_INDEX_SLOTS));
+    }
+
+    /**
+     * Returns a cache of {@code orthant.tagCacheBytes} bytes. Without that system property it takes half as much as the
+     * heap, but leaves five sixths of the remaining memory to the mapped files.
+     */
+    public static TagCache createDefault() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        String configuredBytes = System.getProperty("orthant.tagCacheBytes");
+        return new TagCache(
+                configuredBytes == null
+                        ? Math.clamp((totalBytes - heapBytes) / 6, 0, heapBytes / 2)
+                        : Long.parseLong(configuredBytes));
+    }
+
+    public synchronized long getAllocatedBytes() {
+        return (long) slabs.size() * slabBytes;
+    }
+
+    /** Overlaps the cache misses of opening cursors on {@code keys}. The result means nothing, but must be consumed. */
+    public int prefetch(RangeVersion version, TagKey[] keys) {
+        int sum = 0;
+        for (TagKey key : keys) {
+            sum += index.prefetch(version, key);
+        }
+        sum += version.prefetchDeltas(keys);
+        CachedTag[] tags = new CachedTag[keys.length];
+        TagKey[] uncachedKeys = new TagKey[keys.length];
+        int tagCount = 0;
+        for (int position = 0; position < keys.length; position++) {
+            CachedTag tag = index.findCandidate(version, keys[position]);
+            if (tag == null) {
+                uncachedKeys[position - tagCount] = keys[position];
+            } else {
+                tags[tagCount++] = tag;
+            }
+        }
+        for (int position = 0; position < tagCount; position++) {
+            sum += tags[position].prefetchHeader();
+        }
+        return sum + version.prefetchFiles(Arrays.copyOf(uncachedKeys, keys.length - tagCount));
+    }
+
+    @Nullable
+    CachedTag findTag(RangeVersion version, TagKey key) {
+        return index.findTag(version, key);
+    }
+
+    /** Counts a read of the uncached tag that {@code layers} is open on. Returns an acquired copy if it is admitted. */
+    @Nullable
+    CachedTag recordMiss(RangeVersion version, TagKey key, TagCursor layers) {
+        int slot = slabCount == 0 ? -1 : index.recordMiss(version, key, admissionReadCount);
+        CachedTag tag = slot < 0 ? null : CachedTag.create(this, slot, version, key, layers);
+        if (tag != null) {
+            index.put(tag);
+        }
+        return tag;
+    }
+
+    /** Passes the address of {@code byteCount} aligned bytes to {@code factory}; returns null if there is no room. */
+    synchronized @Nullable CachedTag allocate(int byteCount, LongFunction<CachedTag> factory) {
+        int size = Math.max(MIN_ENTRY_BYTES, byteCount + Bitsets.ALIGNMENT - 1 & -Bitsets.ALIGNMENT);
+        if (size > slabBytes || (size > freeBytes && !advanceSlab())) {
+            return null;
+        }
+        Slab slab = slabs.get(slabIndex);
+        CachedTag tag = factory.apply(slab.address() + slabBytes - freeBytes);
+        slab.tags().add(tag);
+        freeBytes -= size;
+        return tag;
+    }
+
+    /** Returns false, and skips the next slab until the next wrap, if a tag in it is in use. */
+    private boolean advanceSlab() {
+        freeBytes = 0;
+        if (slabs.size() < slabCount) {
+            // An automatic arena would count against the direct memory limit, which the network buffers need.
+            long address = Arena.global()
+                    .allocate((long) slabBytes + ValueLists.OVERRUN_BYTES, Bitsets.ALIGNMENT)
+                    .address();
+            slabs.add(new Slab(address, new ArrayList<>()));
+        }
+        slabIndex = (slabIndex + 1) % slabs.size();
+        if (slabIndex == 0) {
+            // A tag must collect its reads between two wraps, so a smaller cache admits only more frequent tags.
+            index.resetCounts();
+        }
+        List<CachedTag> tags = slabs.get(slabIndex).tags();
+        tags.forEach(index::remove);
+        tags.removeIf(CachedTag::tryEvict);
+        freeBytes = tags.isEmpty() ? slabBytes : 0;
+        return tags.isEmpty();
+    }
+}

@@ -1,0 +1,37 @@
+# The tag cache
+
+## Problem
+
+With 90 seconds of the update stream pending, a count took two to three times as long as on compacted files (delta.md). Each
+query looks up every chunk of every tag in three layers, and copies and patches every edited bitset. The previous query of that
+tag did the same work on nearly the same edits.
+
+## Method
+
+The reference data with 2^23 users in ranges of 2^20, times scaled to 2^26 users; thread CPU time on one thread. First 20,000
+queries fill the cache. Then 2,400 new ones are timed, so the figures include misses, copies and evictions. Updates and checkpoints
+run between the queries, one request per three counts: the ratio of a replica that serves a third of the reads. The variants
+alternate every 100 queries in one JVM. The load average was about 50 on 32 virtual cores, so compare only within a row.
+
+## Decision
+
+A node keeps merged copies of frequently read tags in native memory (docs/storage.md). A copy is an operand, not a result.
+
+A tag in a range is updated about as often as it is read, since both follow the same Zipf distribution. So a copy that each update
+invalidates would mostly be rebuilt, and the next reader instead applies the new edits in place. That needs a lock, which nobody
+waits for: the layers can always answer. A checkpoint applies its delta to all copies, so that they outlive it.
+
+| Milliseconds per count of the reference mix | Cache | Layers | No pending updates |
+|---|---|---|---|
+| A `ConcurrentHashMap` per range, 48 MiB per range | 8.43 | 11.75 | 5.28 |
+| One set-associative index with prefetching; prefetch an array before editing it | 7.47 | 11.29 | 5.21 |
+| The same with 96 MiB per range, of which it used 77 | 7.17 | 12.12 | 5.51 |
+
+Memory is a ring of slabs, so there is no fragmentation, and the copies of a closed range need no clean-up. The admission after
+eight reads and the spare capacity of an eighth come from estimated costs, not from a sweep.
+
+## No gain
+
+- **Huge pages for the slabs** (`glibc.malloc.hugetlb=1`): 1.57 times the time without pending updates, against 1.60.
+- **Uniting four bitsets while loading them**, instead of loading them and then reading them again in the fused pass: 4.93 to 4.77 ms
+  without pending updates, and 5.20 to 4.98 with AVX2. Too little for another path through the evaluator.
