@@ -29,7 +29,7 @@ class PeerBenchmarkTest {
                         "--cache-warm-up-queries=300",
                         "--rounds=1");
         assertThat(exitCode).isZero();
-        assertThat(output.toString()).contains("1,000,000 updates", "| Orthant | RoaringBitmap |", "| Reference mix |");
+        assertThat(output.toString()).contains("1,500,000 updates", "| Orthant | RoaringBitmap |", "| Reference mix |");
     }
 
     @Test
