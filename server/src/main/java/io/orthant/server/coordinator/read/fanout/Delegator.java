@@ -3,7 +3,6 @@ package io.orthant.server.coordinator.read.fanout;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.QuorumReader;
-import io.orthant.server.coordinator.read.rpc.FailureDetector;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.Ticker;
 import io.orthant.server.placement.ClusterView;
@@ -25,7 +24,6 @@ final class Delegator {
     int width = 1;
 
     private final ClusterView view;
-    private final FailureDetector detector;
     private final QuorumReader reader;
     private final Slicer slicer;
     private final int maxDirectNodeCount;
@@ -44,7 +42,6 @@ final class Delegator {
         nodeId = environment.nodeId();
         loop = environment.loop();
         ticker = rpc.getTicker();
-        detector = rpc.getDetector();
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         this.isForwarding = isForwarding;
         slicer = new Slicer(loop, view, maxDirectNodeCount, isForwarding);
