@@ -27,11 +27,37 @@ waits for: the layers can always answer. A checkpoint applies its delta to all c
 | One set-associative index with prefetching; prefetch an array before editing it | 7.47 | 11.29 | 5.21 |
 | The same with 96 MiB per range, of which it used 77 | 7.17 | 12.12 | 5.51 |
 
-Memory is a ring of slabs, so there is no fragmentation, and the copies of a closed range need no clean-up. The admission after
-eight reads and the spare capacity of an eighth come from estimated costs, not from a sweep.
+Memory is a ring of slabs, so there is no fragmentation, and the copies of a closed range need no clean-up. The spare capacity of
+an eighth in each array comes from estimated costs, not from a sweep.
+
+## Tuning
+
+These runs took 16 ranges of the 2^26 users, so that the page tables exceed the CPU caches; 10,000 queries first, then 700 timed.
+Each column is one run, at a load average of about 90. The cache has 80 MiB per range unless stated.
+
+| Milliseconds per count | 40 s of updates first | 90 s |
+|---|---|---|
+| Layers | 7.76 | 9.95 |
+| Admission at the eighth read | 6.70 | |
+| The same on huge pages, as are all rows below | 6.05 | |
+| Bitsets from 640 members instead of 1,280; 46% more bytes copied | 5.80 | |
+| Admission at the third read | 5.73 | |
+| **At the fourth** | | 6.97 |
+| At the second | | 7.42 |
+| 10 MiB per range, at the eighth | | 8.10 |
+| 10 MiB per range, at the fourth; twice the bytes copied | | 8.17 |
+| No pending updates | 4.99 | 5.42 |
+
+I first dismissed huge pages, after a run on the smaller data set with `glibc.malloc.hugetlb=1` showed no gain. The lower bitset
+threshold was not kept, because those copies no longer fit the default capacity.
 
 ## No gain
 
-- **Huge pages for the slabs** (`glibc.malloc.hugetlb=1`): 1.57 times the time without pending updates, against 1.60.
-- **Uniting four bitsets while loading them**, instead of loading them and then reading them again in the fused pass: 4.93 to 4.77 ms
-  without pending updates, and 5.20 to 4.98 with AVX2. Too little for another path through the evaluator.
+Uniting four bitsets while loading them, instead of loading them and then reading them again in the fused pass, went from 4.93 to 4.77 ms
+without pending updates, and 5.20 to 4.98 with AVX2. That is too little for another path through the evaluator.
+
+## What is left
+
+In a profile of the second variant, loading bitsets took 2.5 of 8.2 ms, setting bits 1.1, the fused pass 0.8 and updating the copies
+0.65. Only the last is due to updates. Rare tags are not cached and still cost three lookups per range. Deleting a user evicts every
+copy in its range, so a steady stream of deletions gets no gain.

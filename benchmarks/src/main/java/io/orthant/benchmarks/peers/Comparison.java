@@ -50,6 +50,7 @@ final class Comparison {
     }
 
     void runRound(Engine engine, boolean isRecorded) {
+        engine.prepareRound();
         engine.getStrategies().forEach((name, strategy) -> {
             double[] millis = new double[cases.size()];
             for (int index = 0; index < millis.length; index++) {

@@ -11,6 +11,9 @@ interface Engine extends AutoCloseable {
     /** Returns the ways to evaluate a query, by name. The report takes the fastest for each kind of query. */
     Map<String, ToLongFunction<Query>> getStrategies();
 
+    /** Runs before each repetition of the queries. */
+    default void prepareRound() {}
+
     /** Runs before each timed query, and is not timed. */
     default void prepareQuery() {}
 

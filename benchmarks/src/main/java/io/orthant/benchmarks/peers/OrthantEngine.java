@@ -78,6 +78,12 @@ final class OrthantEngine implements Engine {
         return Map.of("fused", this::count);
     }
 
+    /** Otherwise the repetition would get even the rarest tags cached. */
+    @Override
+    public void prepareRound() {
+        cache.resetReadCounts();
+    }
+
     @Override
     public void prepareQuery() {
         ranges.forEach(range -> replayUpdates(range, queryCount));

@@ -154,7 +154,7 @@ public final class PeerBenchmark implements Callable<Integer> {
                 .toList();
     }
 
-    /** The rounds repeat their queries, which favors the tag cache; these run only once. */
+    /** Includes the cost of admitting tags to the cache, which the repeated queries mostly avoid. */
     private static void printNewQueries(PrintWriter output, OrthantEngine orthant, List<Query> queries) {
         long nanos = 0;
         for (Query query : queries) {

@@ -2,8 +2,8 @@ package io.orthant.bitmap.storage;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.HugePages;
 import io.orthant.bitmap.kernel.ValueLists;
-import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * a ring of slabs that are allocated on first use, reused in FIFO order and never freed. Thread-safe.
  */
 public final class TagCache {
-    /** Zeroing a larger slab would delay a count by several milliseconds. */
+    /** Two huge pages, which hold twice the largest tag. */
     private static final int MAX_SLAB_BYTES = 4 << 20;
 
     private static final int MIN_SLAB_COUNT = 4;
@@ -24,8 +24,8 @@ public final class TagCache {
     /** Limits the heap objects of the cached tags to about a tenth of the capacity. */
     private static final int MIN_ENTRY_BYTES = 2 << 10;
 
-    /** Copying a tag costs about two reads of its layers, so a copy that is never read adds at most a quarter. */
-    private static final int ADMISSION_READ_COUNT = 8;
+    /** Lower gains little, and makes a small cache copy tags that it evicts unread (journal/tag-cache.md). */
+    private static final int ADMISSION_READ_COUNT = 4;
 
     /** 16 MiB of heap. */
     private static final int MAX_INDEX_SLOTS = 1 << 21;
@@ -68,6 +68,11 @@ public final class TagCache {
                 configuredBytes == null
                         ? Math.clamp((totalBytes - heapBytes) / 6, 0, heapBytes / 2)
                         : Long.parseLong(configuredBytes));
+    }
+
+    /** Forgets the reads of the tags that are not cached yet. */
+    public void resetReadCounts() {
+        index.resetCounts();
     }
 
     public synchronized long getAllocatedBytes() {
@@ -117,7 +122,8 @@ public final class TagCache {
     /** Passes the address of {@code byteCount} aligned bytes to {@code factory}; returns null if there is no room. */
     synchronized @Nullable CachedTag allocate(int byteCount, LongFunction<CachedTag> factory) {
         int size = Math.max(MIN_ENTRY_BYTES, byteCount + Bitsets.ALIGNMENT - 1 & -Bitsets.ALIGNMENT);
-        if (size > slabBytes || (size > freeBytes && !advanceSlab())) {
+        int requiredBytes = size + ValueLists.OVERRUN_BYTES;
+        if (requiredBytes > slabBytes || (requiredBytes > freeBytes && !advanceSlab())) {
             return null;
         }
         Slab slab = slabs.get(slabIndex);
@@ -131,16 +137,12 @@ public final class TagCache {
     private boolean advanceSlab() {
         freeBytes = 0;
         if (slabs.size() < slabCount) {
-            // An automatic arena would count against the direct memory limit, which the network buffers need.
-            long address = Arena.global()
-                    .allocate((long) slabBytes + ValueLists.OVERRUN_BYTES, Bitsets.ALIGNMENT)
-                    .address();
-            slabs.add(new Slab(address, new ArrayList<>()));
+            slabs.add(new Slab(HugePages.allocate(slabBytes), new ArrayList<>()));
         }
         slabIndex = (slabIndex + 1) % slabs.size();
         if (slabIndex == 0) {
             // A tag must collect its reads between two wraps, so a smaller cache admits only more frequent tags.
-            index.resetCounts();
+            resetReadCounts();
         }
         List<CachedTag> tags = slabs.get(slabIndex).tags();
         tags.forEach(index::remove);
