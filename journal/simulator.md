@@ -46,6 +46,10 @@ One weakness remains. A witness that shares no range with the target can still r
 later time. The node's replicas then recover once more. That is safe, but if another replica of a range is being rebuilt at
 that moment, the range needs `--accept-data-loss`. Marking a gap as repaired would close this, and changes the log format.
 
+At commit c61eed5, seeds 1 to 100,000 pass. They cover 505 simulated hours, 1.2 million faults, 96,490 losses of state,
+260,226 moves, 5.3 million acknowledged writes and 7.6 million checked queries. The run before it still found a stale count,
+so rarer bugs may remain.
+
 ## Wrong alarms of the checks
 
 - A parent and its right half do overlap on one node, briefly after a restart, until the parent replays the split.
