@@ -14,7 +14,7 @@ cluster, and two reads in a row may disagree about a write that is not acknowled
 | Unknown outcomes | Token writers retry one sequence until it succeeds; set writers use fresh users and never retry | A retried save, drop or replace may apply late, which would make any later state legal |
 | Network faults | A TCP proxy per node that holds bytes back | Firewall rules need root and affect the whole machine. Closing connections would tell the nodes about the cut. The proxy has to read the sender's name from the first frame, so it does not work with TLS |
 | Slow disk | A preloaded library that delays fsync | A cgroup limit applies to the device that all nodes share |
-| Lost disk | Isolate one peer, pause the other, then wipe the victim and reconnect the stale peer | With healthy peers a wiped node is repaired before it can do harm, and the test would pass with any code |
+| Lost disk | Isolate one peer, pause the other, then wipe the faulty node and reconnect the stale peer | With healthy peers a wiped node is repaired before it can do harm, and the test would pass with any code |
 
 ## Does it find bugs?
 

@@ -63,6 +63,8 @@ Left as they are:
 - The Java client repeats the tag name rules and a decimal formatter, since it runs on Java 17 without the `bitmap` module.
 - `ReplicaHost` has about 500 lines: it both starts the replicas and creates and deletes them.
 
+The [tag cache](tag-cache.md) and the [pacing of frames](pacing.md) came after the review. Both were read once, with no finding.
+
 ## Known limits
 
 - Nodes learn of a restore through the controller, so for up to two seconds after its start others still serve.

@@ -49,38 +49,40 @@ final class FaultInjector {
 
     void injectFault(Fault fault) throws IOException {
         RangeInfo range = chooseRange();
-        String victim =
+        String faultyNode =
                 Objects.requireNonNullElse(range.leader(), range.replicas().getFirst());
         List<String> peers = range.replicas().stream()
-                .filter(nodeId -> !nodeId.equals(victim))
+                .filter(nodeId -> !nodeId.equals(faultyNode))
                 .toList();
-        recordAction(fault + " on " + victim + " of range " + range.rangeId() + " " + range.replicas());
+        recordAction(fault + " on " + faultyNode + " of range " + range.rangeId() + " " + range.replicas());
         ProxyNetwork network = cluster.getNetwork();
         switch (fault) {
             case PAUSE -> {
-                cluster.pauseNode(victim);
+                cluster.pauseNode(faultyNode);
                 sleepRandomly();
-                cluster.resumeNode(victim);
+                cluster.resumeNode(faultyNode);
             }
-            case KILL -> restartNodes(List.of(victim), this::sleepRandomly);
+            case KILL -> restartNodes(List.of(faultyNode), this::sleepRandomly);
             case KILL_ALL -> restartNodes(cluster.getNodeIds(), () -> {});
-            case ISOLATE -> holdCuts(() -> network.isolateNode(victim, cluster.getNodeIds()));
+            case ISOLATE -> holdCuts(() -> network.isolateNode(faultyNode, cluster.getNodeIds()));
             case ONE_WAY_CUT -> {
                 boolean isOutgoing = random.nextBoolean();
                 holdCuts(() -> cluster.getNodeIds()
-                        .forEach(peer -> network.cutLink(isOutgoing ? victim : peer, isOutgoing ? peer : victim)));
+                        .forEach(peer ->
+                                network.cutLink(isOutgoing ? faultyNode : peer, isOutgoing ? peer : faultyNode)));
             }
             case RANDOM_CUTS -> holdCuts(this::cutRandomLinks);
-            case SLOW_NETWORK -> holdCuts(() -> network.delayNode(victim, Duration.ofMillis(random.nextInt(20, 500))));
+            case SLOW_NETWORK ->
+                holdCuts(() -> network.delayNode(faultyNode, Duration.ofMillis(random.nextInt(20, 500))));
             case SLOW_DISK -> {
-                cluster.setFsyncDelay(victim, Duration.ofMillis(random.nextInt(50, 2_000)));
+                cluster.setFsyncDelay(faultyNode, Duration.ofMillis(random.nextInt(50, 2_000)));
                 sleepRandomly();
-                cluster.setFsyncDelay(victim, Duration.ZERO);
+                cluster.setFsyncDelay(faultyNode, Duration.ZERO);
             }
-            case EMPTY_DISK, OLD_DISK -> restartWithAmnesia(victim, peers, fault == Fault.OLD_DISK);
-            case OLD_DISK_IN_PLACE -> restoreInPlace(victim);
-            case DAMAGED_DISK -> damageDisk(victim);
-            case SWAPPED_DISK -> startOnForeignDisk(victim, peers.getFirst());
+            case EMPTY_DISK, OLD_DISK -> restartWithStateLoss(faultyNode, peers, fault == Fault.OLD_DISK);
+            case OLD_DISK_IN_PLACE -> restoreInPlace(faultyNode);
+            case DAMAGED_DISK -> damageDisk(faultyNode);
+            case SWAPPED_DISK -> startOnForeignDisk(faultyNode, peers.getFirst());
             case LOST_MAJORITY -> admin.runSuspended(this::loseMajority);
         }
         recordAction(fault + " healed");
@@ -94,64 +96,64 @@ final class FaultInjector {
         Waits.sleep(Duration.ofMillis(random.nextInt(1_500)));
     }
 
-    /** If the victim voted with what it has left, it would elect the stale peer and lose acknowledged writes. */
-    private void restartWithAmnesia(String victim, List<String> peers, boolean keepsOldCopy) throws IOException {
-        awaitSafeToStop(victim);
-        Path oldCopy = keepsOldCopy ? copyDirectory(victim) : null;
+    /** If {@code faultyNode} voted with what it has left, it would elect the stale peer and lose acknowledged writes. */
+    private void restartWithStateLoss(String faultyNode, List<String> peers, boolean keepsOldCopy) throws IOException {
+        awaitSafeToStop(faultyNode);
+        Path oldCopy = keepsOldCopy ? copyDirectory(faultyNode) : null;
         cluster.getNetwork().isolateNode(peers.getFirst(), cluster.getNodeIds());
         Waits.sleep(DIVERGENCE_TIME);
-        cluster.killNode(victim);
+        cluster.killNode(faultyNode);
         cluster.pauseNode(peers.getLast());
-        Path directory = cluster.getDataDirectory(victim);
+        Path directory = cluster.getDataDirectory(faultyNode);
         TestCluster.deleteDirectory(directory);
         if (oldCopy != null) {
             Files.move(oldCopy, directory);
         }
-        cluster.startNode(victim);
+        cluster.startNode(faultyNode);
         cluster.getNetwork().healAll();
         Waits.sleep(Duration.ofMillis(MAX_FAULT_MILLIS));
         cluster.resumeNode(peers.getLast());
         cluster.awaitReplication();
     }
 
-    private void restoreInPlace(String victim) throws IOException {
-        awaitSafeToStop(victim);
-        Path oldCopy = copyDirectory(victim);
+    private void restoreInPlace(String faultyNode) throws IOException {
+        awaitSafeToStop(faultyNode);
+        Path oldCopy = copyDirectory(faultyNode);
         Waits.sleep(DIVERGENCE_TIME);
-        cluster.killNode(victim);
-        DataDirectories.copyContent(oldCopy, cluster.getDataDirectory(victim));
+        cluster.killNode(faultyNode);
+        DataDirectories.copyContent(oldCopy, cluster.getDataDirectory(faultyNode));
         TestCluster.deleteDirectory(oldCopy);
-        cluster.startNode(victim);
+        cluster.startNode(faultyNode);
         cluster.awaitReplication();
     }
 
-    private void damageDisk(String victim) throws IOException {
-        awaitSafeToStop(victim);
-        cluster.killNode(victim);
-        recordAction("damaged " + DataDirectories.damageFiles(cluster.getDataDirectory(victim), random));
-        cluster.startNode(victim);
-        if (!cluster.awaitReadinessOrExit(victim)) {
-            recordAction(victim + " refused its damaged directory, and restarts with an empty one");
-            TestCluster.deleteDirectory(cluster.getDataDirectory(victim));
-            cluster.startNode(victim);
+    private void damageDisk(String faultyNode) throws IOException {
+        awaitSafeToStop(faultyNode);
+        cluster.killNode(faultyNode);
+        recordAction("damaged " + DataDirectories.damageFiles(cluster.getDataDirectory(faultyNode), random));
+        cluster.startNode(faultyNode);
+        if (!cluster.awaitReadinessOrExit(faultyNode)) {
+            recordAction(faultyNode + " refused its damaged directory, and restarts with an empty one");
+            TestCluster.deleteDirectory(cluster.getDataDirectory(faultyNode));
+            cluster.startNode(faultyNode);
         }
         cluster.awaitReplication();
     }
 
-    private void startOnForeignDisk(String victim, String owner) throws IOException {
-        awaitSafeToStop(victim);
+    private void startOnForeignDisk(String faultyNode, String owner) throws IOException {
+        awaitSafeToStop(faultyNode);
         Path foreignCopy = copyDirectory(owner);
-        cluster.killNode(victim);
-        Path directory = cluster.getDataDirectory(victim);
-        Path original = Files.move(directory, directory.resolveSibling(victim + ".original"));
+        cluster.killNode(faultyNode);
+        Path directory = cluster.getDataDirectory(faultyNode);
+        Path original = Files.move(directory, directory.resolveSibling(faultyNode + ".original"));
         Files.move(foreignCopy, directory);
-        cluster.startNode(victim);
-        recordAction(victim + (cluster.awaitReadinessOrExit(victim) ? " runs on" : " refused") + " the directory of "
-                + owner);
-        cluster.killNode(victim);
+        cluster.startNode(faultyNode);
+        recordAction(faultyNode + (cluster.awaitReadinessOrExit(faultyNode) ? " runs on" : " refused")
+                + " the directory of " + owner);
+        cluster.killNode(faultyNode);
         TestCluster.deleteDirectory(directory);
         Files.move(original, directory);
-        cluster.startNode(victim);
+        cluster.startNode(faultyNode);
         cluster.awaitReplication();
     }
 
@@ -161,13 +163,13 @@ final class FaultInjector {
         RangeInfo range = ranges.get(random.nextInt(ranges.size()));
         List<String> replicas = new ArrayList<>(range.replicas());
         Collections.shuffle(replicas, random);
-        List<String> victims = replicas.subList(0, replicas.size() - replicas.size() / 2);
+        List<String> faultyNodes = replicas.subList(0, replicas.size() - replicas.size() / 2);
         List<String> liveUrls = cluster.getNodeIds().stream()
-                .filter(nodeId -> !victims.contains(nodeId))
+                .filter(nodeId -> !faultyNodes.contains(nodeId))
                 .map(cluster::getUrl)
                 .toList();
-        recordAction("killing " + victims + " of range " + range.rangeId());
-        restartNodes(victims, () -> probe.checkRanges(ranges, range, Set.copyOf(victims), liveUrls));
+        recordAction("killing " + faultyNodes + " of range " + range.rangeId());
+        restartNodes(faultyNodes, () -> probe.checkRanges(ranges, range, Set.copyOf(faultyNodes), liveUrls));
     }
 
     private void restartNodes(List<String> nodeIds, Runnable whileDown) {

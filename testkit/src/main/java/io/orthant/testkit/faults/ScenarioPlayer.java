@@ -50,29 +50,33 @@ final class ScenarioPlayer {
 
     void playScenario(Scenario scenario) throws IOException {
         String name = scenario.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-        String victim = findHottestLeader();
+        String faultyNode = findHottestLeader();
         ProxyNetwork network = cluster.getNetwork();
         switch (scenario) {
             case STEADY, EXPORTS -> {}
             case PAUSE ->
-                holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(victim), () -> cluster.resumeNode(victim));
+                holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(faultyNode), () -> cluster.resumeNode(faultyNode));
             case KILL -> {
-                holdFault(name, FAULT_TIME, () -> cluster.killNode(victim), () -> {});
+                holdFault(name, FAULT_TIME, () -> cluster.killNode(faultyNode), () -> {});
                 recordEvent("restart", () -> {
-                    cluster.startNode(victim);
+                    cluster.startNode(faultyNode);
                     cluster.awaitReplication();
                 });
             }
             case NETWORK_CUT ->
-                holdFault(name, FAULT_TIME, () -> network.isolateNode(victim, cluster.getNodeIds()), network::healAll);
+                holdFault(
+                        name,
+                        FAULT_TIME,
+                        () -> network.isolateNode(faultyNode, cluster.getNodeIds()),
+                        network::healAll);
             case SLOW_NETWORK ->
-                holdFault(name, FAULT_TIME, () -> network.delayNode(victim, NETWORK_DELAY), network::healAll);
+                holdFault(name, FAULT_TIME, () -> network.delayNode(faultyNode, NETWORK_DELAY), network::healAll);
             case SLOW_DISK ->
                 holdFault(
                         name,
                         FAULT_TIME,
-                        () -> cluster.setFsyncDelay(victim, FSYNC_DELAY),
-                        () -> cluster.setFsyncDelay(victim, Duration.ZERO));
+                        () -> cluster.setFsyncDelay(faultyNode, FSYNC_DELAY),
+                        () -> cluster.setFsyncDelay(faultyNode, Duration.ZERO));
             case SPLITS -> recordEvent(name, this::splitRanges);
             case MOVES -> recordEvent(name, this::moveRanges);
             case IMPORT -> recordEvent(name, this::importCopy);
