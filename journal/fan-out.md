@@ -69,6 +69,14 @@ Now a delegate is replaced only when it does not answer a probe for one typical 
 from the first sample, callers do not probe a delegate routinely, and roots are added from 500 requests/s instead of 1,500.
 Together these gave about 60,000 read frames and 1,200 hedges per second at 1,000 counts/s; they were not measured apart.
 
+The first form of that rule took any message from the delegate as an answer. `CountsUnderFaultsTest` then failed for a delegate
+behind a slow network, whose late replies kept it in use. The rule now looks at the probe's own round trip.
+
+**A stale verdict broke tag listings for good.** After a zone had been cut off for 17 s, counts worked but every tag listing
+timed out, minutes later too. An inner node of the reduction tree still took a peer for stopped, cancelled its request on the
+first tick, and so never heard from it again; the retry built the same tree. The simulator's clusters are too small to have
+pairs of nodes that talk for no other reason. A request now gets 250 ms to refute the verdict (`RpcClientTest`).
+
 The two designs, in consecutive windows of 12 s at 1,000 counts/s with equal [pacing](pacing.md):
 
 | Design | Mean count, ms | Mean update, ms | Read frames/s |

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a batch to one delegate per slice and adds up their results. A delegate runs a whole round of the read protocol
- * for its slice, after it has received the batch, and any node can do that. So a silent delegate is simply replaced.
+ * for its slice, after it has received the batch, and any node can do that. So an unresponsive delegate is simply replaced.
  */
 final class DelegatedRound {
     /** After this many delegates have failed or are late, the node reads the slice itself (I7). */

@@ -73,7 +73,7 @@ final class Delegator {
             if (node != null
                     && node.state().isRunning()
                     && !triedNodeIds.contains(candidate)
-                    && !hedgePolicy.isDelegateSilent(candidate)) {
+                    && !hedgePolicy.isDelegateUnresponsive(candidate)) {
                 return candidate;
             }
         }

@@ -36,9 +36,9 @@ public final class HedgePolicy {
     private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
 
     /** Above the scheduling delays of a busy node; in between, the limit grows with the latency of the whole cluster. */
-    private static final long MIN_DELEGATE_SILENCE_NANOS = MILLISECONDS.toNanos(30);
+    private static final long MIN_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(30);
 
-    private static final long MAX_DELEGATE_SILENCE_NANOS = MILLISECONDS.toNanos(200);
+    private static final long MAX_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
     private static final long PROBE_SLACK_NANOS = MILLISECONDS.toNanos(2);
 
@@ -155,8 +155,8 @@ public final class HedgePolicy {
             }
             if (attempt.isDelegation) {
                 boolean isFarBehind =
-                        getAge(attempt) > 4 * Math.max(expectedNanos, typicalNanos) + MAX_DELEGATE_SILENCE_NANOS;
-                return isDelegateSilent(attempt.nodeId) || (isFarBehind && takeToken());
+                        getAge(attempt) > 4 * Math.max(expectedNanos, typicalNanos) + MAX_DELEGATE_TIMEOUT_NANOS;
+                return isDelegateUnresponsive(attempt.nodeId) || (isFarBehind && takeToken());
             }
             boolean isSuspected = detector.isSuspected(attempt.nodeId);
             long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
@@ -209,10 +209,9 @@ public final class HedgePolicy {
      * others, so replacing delegates that are merely late multiplies the messages that made them late. See
      * journal/fan-out.md.
      */
-    public boolean isDelegateSilent(String nodeId) {
-        long silenceNanos = Math.clamp(typicalNanos, MIN_DELEGATE_SILENCE_NANOS, MAX_DELEGATE_SILENCE_NANOS);
-        // Asking for a suspicion also probes the node, which lets it recover.
-        return detector.isSilent(nodeId, silenceNanos) && detector.isSuspected(nodeId);
+    public boolean isDelegateUnresponsive(String nodeId) {
+        return detector.isProbeOverdue(
+                nodeId, Math.clamp(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS, MAX_DELEGATE_TIMEOUT_NANOS));
     }
 
     private boolean takeToken() {

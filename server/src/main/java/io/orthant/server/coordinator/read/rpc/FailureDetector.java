@@ -29,7 +29,7 @@ public final class FailureDetector {
     private static final long RESPONSIVE_PROBE_GAP_NANOS = MILLISECONDS.toNanos(250);
 
     /** About the cost of restarting a wide breakdown. */
-    private static final long STOPPED_NANOS = MILLISECONDS.toNanos(250);
+    static final long STOPPED_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long DOWN_NANOS = MILLISECONDS.toNanos(1_500);
 
@@ -53,6 +53,7 @@ public final class FailureDetector {
         long lastHeardNanos;
         long penaltyEndNanos;
         long penaltyNanos;
+        long roundTripNanos;
         int missingProbeCount;
         boolean isDisconnected;
         boolean hasNewTimeout;
@@ -113,6 +114,19 @@ public final class FailureDetector {
         return isSilent(nodeId, DOWN_NANOS);
     }
 
+    /** Returns whether the node is disconnected or its latest probe took longer than {@code limitNanos}. */
+    public boolean isProbeOverdue(String nodeId, long limitNanos) {
+        Peer peer = peers.get(nodeId);
+        if (peer == null
+                || !(peer.isDisconnected
+                        || peer.roundTripNanos > limitNanos
+                        || hasLasted(peer.unansweredSince, limitNanos))) {
+            return false;
+        }
+        sendProbe(nodeId, peer, MIN_PROBE_GAP_NANOS);
+        return true;
+    }
+
     /** Probes a node that is later than its peers. */
     public void probeLateNode(String nodeId) {
         sendProbe(nodeId, getPeer(nodeId), MIN_PROBE_GAP_NANOS);
@@ -156,6 +170,7 @@ public final class FailureDetector {
         recordMessage(sender);
         Peer peer = getPeer(sender);
         long roundTripNanos = peer.lastHeardNanos - pong.sentNanos();
+        peer.roundTripNanos = roundTripNanos;
         boolean isOnTime = roundTripNanos <= timeoutNanos;
         if (peer.hasNewTimeout && roundTripNanos < 2 * MAX_TIMEOUT_NANOS) {
             // A false suspicion. With these factors the timeout settles where 1 probe in 12 is late.

@@ -139,7 +139,10 @@ public final class RpcClient {
             if (!pendingCalls.containsKey(call.callId)) {
                 return false;
             }
-            if (isAbandoned.getAsBoolean() || (!waitsForPausedNode && detector.isStopped(nodeId))) {
+            // The verdict may date from an earlier outage, so the request and its probes get time to refute it.
+            boolean isStopped = ticker.getObservedNanos() - call.startNanos > FailureDetector.STOPPED_NANOS
+                    && detector.isStopped(nodeId);
+            if (isAbandoned.getAsBoolean() || (!waitsForPausedNode && isStopped)) {
                 call.cancel();
                 callback.accept(new Response.Refusal());
             }
