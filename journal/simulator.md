@@ -43,10 +43,12 @@ The aim was 50 ms. The profile is now flat, with the codec at 25%.
 | 1 in 25,000 | `init` never ends | A node was killed after it had stored a directory without addresses, and then no longer asked its seeds | It joins until it knows an address |
 
 **One bug is open.** A witness that shared no range with a rolled-back node when it started can report the rollback at any
-later time, even after its repair. All replicas of that node then recover once more. No answer is wrong, but the first contact
+later time, when all its replicas are current again. They all recover nevertheless. No answer is wrong, but the first contact
 is often an election: the range then has no majority until its failed leader returns. If another replica is being rebuilt at
 that moment, the range needs `--accept-data-loss`. Marking a gap as repaired would close this, and changes the log format.
-Seed 107814 at commit f1db1e8 shows it; it was the only failure in the first 15,000 seeds from 100,001 there.
+Seed 107814 at commit f1db1e8 shows a variant that such a mark would not close: the first evidence of a block snapshot arrives
+9 s after the restart, and stops a replica that is in sync. Skipping replicas that were created or confirmed since that boot
+would close both. It was the only failure in about 15,000 seeds from 100,001 at that commit.
 
 At commit c61eed5, seeds 1 to 100,000 pass. They cover 505 simulated hours, 1.2 million faults, 96,490 losses of state,
 260,226 moves, 5.3 million acknowledged writes and 7.6 million checked queries. The run before it still found a stale count,
