@@ -51,6 +51,23 @@ Each column is one run, at a load average of about 90. The cache has 80 MiB per 
 I first dismissed huge pages, after a run on the smaller data set with `glibc.malloc.hugetlb=1` showed no gain. The lower bitset
 threshold was not kept, because those copies no longer fit the default capacity.
 
+Applying an update costs the same as before: 366 against 365 ns per pair, interleaved in one JVM.
+
+## Against the peers
+
+`benchmarks/peers` on all 2^26 users; elapsed milliseconds per count of the reference mix, median of three rounds. Each row is a
+process of its own at a load average of 60 to 90, and RoaringBitmap alone varies by two thirds between them.
+
+| State | Orthant | RoaringBitmap | CRoaring |
+|---|---|---|---|
+| Updates running, `--cache-mib 0` | 11.2 | 10.5 | not run |
+| Updates running | 8.48 (rounds from 7.15 to 10.8) | 13.1 | 12.4 |
+| `--update-seconds 0` | 5.73 | 17.5 | 11.2 |
+
+So the targets of 3 and 5 times RoaringBitmap are still missed while updates run. The benchmark's pending state is near a node's:
+6.7 MB of heap per range, where a 3.5 GiB heap allows 10 MB for the delta and log of each of 22 replicas, and delta files of 4% of
+the base files, where compaction starts at 12.5%. It replays updates that are already applied, so it omits moving an array's values.
+
 ## No gain
 
 Uniting four bitsets while loading them, instead of loading them and then reading them again in the fused pass, went from 4.93 to 4.77 ms
