@@ -25,6 +25,7 @@ final class Export implements ExportStream {
     static final long MEMORY_BYTES = 3L * SelectService.MAX_BLOCK_BYTES;
 
     private final ReadContext context;
+    private final ExportPacer pacer;
     private final PinnedAudience audience;
     private final PinnedAudience.Cursor idCursor;
     private final ExportEncoder encoder;
@@ -37,10 +38,12 @@ final class Export implements ExportStream {
     /** {@code closeListener} runs on the event loop. */
     Export(
             ReadContext openingContext,
+            ExportPacer pacer,
             PinnedAudience audience,
             ExportFormat format,
             List<String> unverifiedTags,
             Runnable closeListener) {
+        this.pacer = pacer;
         this.audience = audience;
         this.unverifiedTags = unverifiedTags;
         this.closeListener = closeListener;
@@ -120,7 +123,10 @@ final class Export implements ExportStream {
         CompletableFuture<Response.@Nullable IdBlock> block =
                 prefetchedBlock != null ? prefetchedBlock : readFrom(idCursor);
         return block.thenApply(received -> {
-            prefetchedBlock = readFrom(idCursor);
+            // The first block was paced with the opening request. The timeout of a block starts after its wait.
+            prefetchedBlock = idCursor.hasRemainingRange()
+                    ? CompletableFuture.completedFuture(idCursor).thenComposeAsync(this::readFrom, pacer)
+                    : readFrom(idCursor);
             return received;
         });
     }

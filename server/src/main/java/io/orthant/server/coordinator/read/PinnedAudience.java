@@ -42,6 +42,10 @@ final class PinnedAudience {
             this.isSummary = isSummary;
         }
 
+        boolean hasRemainingRange() {
+            return !isAtEnd && partsByLastId.ceilingKey(nextId) != null;
+        }
+
         /** Returns the next block, or null at the end. The previous future must be complete. */
         CompletableFuture<Response.@Nullable IdBlock> readBlock(int maxIdCount, ReadContext context) {
             renewPins(context);

@@ -64,6 +64,7 @@ public final class QueryCoordinator {
     private final SelectService selectService;
     private final TagCountService tagCountService;
     private final AdmissionControl admission;
+    private final ExportPacer exportPacer;
     private final AsyncSemaphore largeResults;
     private final Counter refusalCounter;
     private final long maxExportCount;
@@ -80,7 +81,8 @@ public final class QueryCoordinator {
         services = new ReadContext.Services(
                 environment, transport, view, rpc, new Dispatcher(environment, view, rpc, fanOut));
         pins = new PinTable(loop);
-        frameService = new FrameService(environment, replicas, pins);
+        exportPacer = new ExportPacer(loop, environment.workers().getParallelism());
+        frameService = new FrameService(environment, replicas, pins, exportPacer::recordJobTime);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         admission = new AdmissionControl(loop.getNanoTime());
@@ -150,7 +152,7 @@ public final class QueryCoordinator {
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
         // The header of a Roaring bitmap depends on all ranges, while text needs one range at a time.
         boolean isRoaring = format == ExportFormat.ROARING64;
-        return submitRequest(options, false, context -> {
+        return submitPacedRequest(options, context -> {
             if (exportCount >= maxExportCount) {
                 return CompletableFuture.failedFuture(
                         createRefusal("this node already streams " + exportCount + " exports"));
@@ -160,6 +162,7 @@ public final class QueryCoordinator {
             return job.run(context, Query.Mode.BULK, pinId)
                     .<ExportStream>thenApply(answer -> new Export(
                             context,
+                            exportPacer,
                             new PinnedAudience(
                                     expression, pinId, answer.result().tiles(), context, isRoaring),
                             format,
@@ -240,24 +243,41 @@ public final class QueryCoordinator {
     private <T> CompletableFuture<T> submitRequest(
             ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        long startNanos = loop.getNanoTime();
-        ReadContext context =
-                new ReadContext(services, options, startNanos + options.getTimeoutNanos(), result::isDone);
-        loop.execute(() -> {
-            if (!services.view().isReady()) {
-                result.completeExceptionally(new OrthantException(
-                        ErrorCode.RANGE_UNAVAILABLE,
-                        "this node is not ready: it has not joined a cluster or has no routes yet",
-                        ReadContext.toFailedRanges(List.of(options.interval()))));
-            } else if (!admission.tryAdmit(
-                    loop.getNanoTime(), services.view().getNodes().size())) {
-                result.completeExceptionally(
-                        createRefusal("this node has more queries in progress than the cluster can answer in time"));
-            } else {
-                runRequest(context, isCheap, reader, result);
-            }
-        });
+        ReadContext context = createContext(options, result);
+        loop.execute(() -> admitRequest(context, isCheap, reader, result));
         return result;
+    }
+
+    /** While the request waits for the pacer, it does not count against admission control or its timeout. */
+    private <T> CompletableFuture<T> submitPacedRequest(
+            ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(
+                () -> exportPacer.execute(() -> admitRequest(createContext(options, result), false, reader, result)));
+        return result;
+    }
+
+    private ReadContext createContext(ReadOptions options, CompletableFuture<?> result) {
+        return new ReadContext(services, options, loop.getNanoTime() + options.getTimeoutNanos(), result::isDone);
+    }
+
+    private <T> void admitRequest(
+            ReadContext context,
+            boolean isCheap,
+            Function<ReadContext, CompletableFuture<T>> reader,
+            CompletableFuture<T> result) {
+        if (!services.view().isReady()) {
+            result.completeExceptionally(new OrthantException(
+                    ErrorCode.RANGE_UNAVAILABLE,
+                    "this node is not ready: it has not joined a cluster or has no routes yet",
+                    ReadContext.toFailedRanges(List.of(context.options().interval()))));
+        } else if (!admission.tryAdmit(
+                loop.getNanoTime(), services.view().getNodes().size())) {
+            result.completeExceptionally(
+                    createRefusal("this node has more queries in progress than the cluster can answer in time"));
+        } else {
+            runRequest(context, isCheap, reader, result);
+        }
     }
 
     private <T> void runRequest(

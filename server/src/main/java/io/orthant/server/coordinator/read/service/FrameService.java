@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers frames: attests on the event loop and evaluates on workers. Only the event loop may call it. */
@@ -40,6 +41,7 @@ public final class FrameService {
     private final LocalReplicas replicas;
     private final PinTable pins;
     private final WorkerLoad load;
+    private final LongConsumer jobTimeListener;
     private final PlanCache planCache = new PlanCache();
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
@@ -50,7 +52,9 @@ public final class FrameService {
 
     private int activeJobCount;
 
-    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins) {
+    /** {@code jobTimeListener} receives the nanoseconds that an interactive frame took, times its number of jobs. */
+    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins, LongConsumer jobTimeListener) {
+        this.jobTimeListener = jobTimeListener;
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
@@ -96,8 +100,13 @@ public final class FrameService {
             return;
         }
         activeJobCount += frame.jobs().size();
+        long startNanos = load.getNanoTime();
         FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), planCache, evaluations -> {
             activeJobCount -= frame.jobs().size();
+            if (!frame.isBulk()) {
+                jobTimeListener.accept(
+                        (load.getNanoTime() - startNanos) * frame.jobs().size());
+            }
             // A finished task would keep its replica, and with it deleted files, reachable after a move.
             latestTasks.values().removeIf(RangeTask::isTaken);
             call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));

@@ -1,0 +1,35 @@
+# Pacing exports
+
+**Problem.** On the `local` profile at 500 counts/s, 300 exports raised the count p50 from 14 to 324 ms and p99 to 3,438 ms.
+Low thread priority covers only evaluation and encoding. HTTP, the audit log, the event loop, the collector and the reading
+clients all scale with the export rate. The Java client also sends one request per range, eight at a time, so 300 exports
+are over 2,000 requests, and each of them held a slot in admission control.
+
+**Decision.** `ExportPacer` spaces the starts of export requests, and of the later ID blocks of a stream, by 25 ms times the
+mean number of interactive jobs per worker on the node. That mean is the arrival rate times the time in the node, so it needs
+no latency target, rises when counts queue, and decays to zero without counts. A block waits before admission control and
+before its timeout starts, for at most 4 s.
+
+## Measured
+
+Three nodes with 1 GiB heaps and the load generator on 16 cores of a shared machine; 2^24 users, 200 tags, 200 counts/s,
+20,000 updates/s, and 100 exports, 10 of them stalled. Runs of 10 s alternated between two warm clusters. No request failed
+and no answer was wrong.
+
+| Version | Load average | Count p50, ms | Count p99, ms | Exports completed |
+|---|---|---|---|---|
+| No pacing, five runs | 64 to 103 | 142 to 166 | 572 to 925 | 1,246 to 1,622 |
+| Interval divided by the worker count once more, bursts of 200 ms, five runs | 72 to 117 | 66 to 226 | 511 to 1,081 | 701 to 1,151 |
+| No pacing | 78, 48 | 103, 126 | 382, 387 | 2,397, 2,600 |
+| **Chosen: bursts of 16 blocks** | 92, 54 | 6.1, 4.3 | 188, 235 | 665, 826 |
+| No exports | 69, 39 | 3.3, 3.1 | 8.6, 10.6 | |
+
+The first version halved the median in four of five runs and left the tail as it was. Its interval was six times shorter, and
+a burst limit in time admits hundreds of blocks at once if the interval is short. The two were changed together.
+
+## What is left
+
+- Plans, and the summary that precedes a Roaring stream, are not paced.
+- The queue is in order of arrival, so a small export waits up to 4 s per block behind hundreds of large ones.
+- The limit of 4 s takes precedence over the rate, so the minimum rate grows with the number of waiting requests.
+- Imports are not paced. Their cost is on the replicas that apply a batch, which the receiving node's load does not show.
