@@ -63,10 +63,26 @@ Left as they are:
 - The Java client repeats the tag name rules and a decimal formatter, since it runs on Java 17 without the `bitmap` module.
 - `ReplicaHost` has about 500 lines: it both starts the replicas and creates and deletes them.
 
-The [tag cache](tag-cache.md) and the [pacing of frames](pacing.md) came after the review. Both were read once, with no finding.
+The [tag cache](tag-cache.md), the [pacing of frames](pacing.md) and that of [exports](export-pacing.md) came after the review.
+Each was read once, with no finding.
+
+## Checks that the simulator relaxed
+
+The [simulator](simulator.md) was changed five times so that a seed no longer fails. Each change was compared with
+[the guarantees](../docs/guarantees.md), by reading; the seeds were not replayed.
+
+| Change | Verdict |
+|---|---|
+| A parent may overlap its right half until it replays the split | A false alarm. The exemption also covers recovering replicas, but the reference model still checks each answer |
+| A producer sends no write without a producer ID after an unknown outcome | A false alarm: no order is promised. It narrows the workload and accepts no more answers |
+| Splits and moves pause while the run waits for recovery | A false alarm. The check is unchanged |
+| The isolation check skips a range that has a learner | The limit is real and documented. The exemption is wider than needed: it covers the whole move, and also a range that serves without a majority |
+| `SeedRun.WITNESS_DELAY` | **Not a false alarm.** Replicas diverged, and acknowledged writes can be lost. The delay removes the case from the runs, so the passing seeds say nothing about it |
 
 ## Known limits
 
+- **A node that is restored from a block snapshot can lose acknowledged writes** if no node that heard from it since is reachable.
+  Only a note in the guarantees covers this. A fix would wait for those peers at each start, and so cost availability.
 - Nodes learn of a restore through the controller, so for up to two seconds after its start others still serve.
 - A save is not limited in CPU time. One with 1,024 wide patterns occupies its ranges for long, also at a replay.
 - If the first three hosts of `deploy/cluster` all lose their disks, its `start` can begin to found a second cluster on them.
