@@ -78,3 +78,9 @@ without pending updates, and 5.20 to 4.98 with AVX2. That is too little for anot
 In a profile of the second variant, loading bitsets took 2.5 of 8.2 ms, setting bits 1.1, the fused pass 0.8 and updating the copies
 0.65. Only the last is due to updates. Rare tags are not cached and still cost three lookups per range. Deleting a user evicts every
 copy in its range, so a steady stream of deletions gets no gain.
+
+## The 3.1x was noise
+
+Two more runs with `--update-seconds 0` and new seeds (41 and 42, commit b632353, load average 27 to 74) gave 5.54 against
+RoaringBitmap's 10.6 ms, and 5.49 against 12.1 ms. So even without pending updates the evaluator is about twice as fast as
+RoaringBitmap, not three times. It reads the operands of Zipf queries at a third of the bandwidth.
