@@ -20,12 +20,26 @@ and no answer was wrong.
 |---|---|---|---|---|
 | No pacing, five runs | 64 to 103 | 142 to 166 | 572 to 925 | 1,246 to 1,622 |
 | Interval divided by the worker count once more, bursts of 200 ms, five runs | 72 to 117 | 66 to 226 | 511 to 1,081 | 701 to 1,151 |
-| No pacing | 78, 48 | 103, 126 | 382, 387 | 2,397, 2,600 |
-| **Chosen: bursts of 16 blocks** | 92, 54 | 6.1, 4.3 | 188, 235 | 665, 826 |
+| No pacing | 78, 48, 32 | 103, 126, 106 | 382, 387, 328 | 2,397, 2,600, 2,649 |
+| **Chosen: bursts of 16 blocks** | 92, 54, 35 | 6.1, 4.3, 3.2 | 188, 235, 97 | 665, 826, 1,026 |
 | No exports | 69, 39 | 3.3, 3.1 | 8.6, 10.6 | |
 
 The first version halved the median in four of five runs and left the tail as it was. Its interval was six times shorter, and
 a burst limit in time admits hundreds of blocks at once if the interval is short. The two were changed together.
+
+Nine nodes on the same shared machine, 2^26 users, 1,000 tags, and 300 exports, 30 of them stalled:
+
+| Counts/s, updates/s | Version | Count p50, ms | Count p99, ms | Failed |
+|---|---|---|---|---|
+| 250, 50,000 | Paced | 18 | 593 | none |
+| 500, 500,000 | No pacing | 1,666 | 3,881 | none |
+| 500, 500,000 | Paced | 4,868 | infinite | 465 counts |
+| 500, 500,000 | Paced | 3,931 | 6,218 | 5 exports |
+
+At the higher rates the paced runs were worse, although they sent a fifth of the bytes. The load average rose to between 61
+and 75 on 32 cores, and the nodes got 11 to 13 cores with pacing and 17 without, so other work may explain it. There was no
+run without exports to confirm that, and the cause of the failed exports is unknown. The first paced run directly followed
+the load, and its check did not finish. The `exports` scenario has to be repeated on a quiet machine.
 
 ## What is left
 
