@@ -31,6 +31,7 @@ Nine nodes on the same shared machine, 2^26 users, 1,000 tags, and 300 exports, 
 
 | Counts/s, updates/s | Version | Count p50, ms | Count p99, ms | Failed |
 |---|---|---|---|---|
+| 250, 50,000 | No pacing | 571 | 1,553 | none |
 | 250, 50,000 | Paced | 18 | 593 | none |
 | 500, 500,000 | No pacing | 1,666 | 3,881 | none |
 | 500, 500,000 | Paced | 4,868 | infinite | 465 counts |
