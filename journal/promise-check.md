@@ -1,0 +1,120 @@
+# The promise check
+
+This is a model-made check: a language model that did not write the product made it from the manual and the public
+interface. It read product code only to explain a finding or to fix it. No person has reviewed it.
+
+## Problem and method
+
+The simulator and `testkit/faults` share code and assumptions with the product. `testkit/promises` shares none: it has its
+own model, HTTP client, Roaring codec and cluster launcher.
+
+A general linearizability search would be the wrong test, since a count may show an unacknowledged write and then omit
+it. Instead each tag has one writer, and each write replaces 32 user IDs in each of 19 chunks by a version number and its
+complement. Any read then names the version of each chunk, and must lie between the last write acknowledged before it and
+the last one sent. A second tag appends one ID per write, so that an overwritten loss still shows. Splits and moves run
+throughout. A third of the updates, saves, drops and deletes have a timeout of 2 or 10 ms, to provoke unknown outcomes.
+
+## Promises
+
+| Promise | Operations checked | Faults | Result |
+|---|---|---|---|
+| P1: an acknowledged write survives | updates, replace imports in three formats, save, drop, delete | all below | held |
+| P2: exact, fresh, one version per range | count, counts, overlap, breakdown, users, both exports, `ALL` | all | held |
+| P3: no double or missing user | counts and exports of constant tags over random intervals; 48 splits in a row under unpaced writes | all; none for the 48 splits | held |
+| P4: a lost majority fails alone | a count and an update in each range through each live node, with `failed_ranges` | two of five nodes killed | held |
+| `rejected` never applies; the rest is durable; `unknown` ends at the next request | writes that are never retried | all | held |
+| Retries apply once; late duplicates get 409 | replays through any node, after restarts, splits and moves | all | held |
+| Service returns by itself | three in-sync replicas after each fault; final reads through every node | all | held |
+| Errors are only those that a fault explains | every response | all | finding 1 |
+| API statements | 201 comparisons: precedence, quotes, NFC, intervals, paging, IDs to 2^63 - 1, imports, errors, limits | none | held |
+| README, quick start, operations, backup, tokens | by hand: demo, queries, import and export, add, remove, rolling restart, copied cluster, backup with a node down, damaged backup, restore on two nodes, roles, `--accept-data-loss` | as named | findings 2 to 5 |
+
+The faults: kill one node or all, pause, a 2/3 partition, a one-way cut in each direction, a node dead for 34 s, a kill
+during a drain, a full disk (tmpfs), two nodes down, and an empty or old disk while one peer is stale and the other paused.
+
+Not checked here: Kafka, the console, the Java client's retries, ssh and systemd deployment, zones, TLS under faults,
+`unverified_tags`, damaged files, the 24 hours of producer state, and the figures of `docs/performance.md`.
+
+## Runs
+
+Local runs used five nodes with 384 MiB heaps on a busy, shared 32-core AMD EPYC machine.
+
+| Commit | Where | Seconds | Faults | Checks | Violations |
+|---|---|---|---|---|---|
+| 0c79d86 | local | 240 | 23 | 13,019 | 260 of finding 1, and the 15 false alarms below |
+| ff23388 | local | 300 | 26 | 21,046 | 210 of finding 1 |
+| 6269bce with a pacing experiment | 15 one-core VMs | 170 | 2 power losses of all nodes, 3 of one node, an empty disk, a pause | 8,052 | 0 |
+| cb65627 | local | 480 | 38 | 29,267 | 0 |
+| ecbbb18 | local | 270 | 22 | 19,831 | 0 |
+| 23527b2 | local | 165 | 15 | 16,144 | 0 |
+| 23527b2 | local, `--faults lost_majority` | 22 | 3 | 6,661 | 0 |
+
+The first run of 23527b2 made no P4 probe: its only `lost_majority` came directly after the load, and the probes skip
+ranges that are moving or splitting. The second run made 72. The checker does not flag such a run, so look for
+`isolation of failures` in its `checks` line.
+
+On the same 15 VMs, `testkit/faults` at 9bcc7f2 ran 170 s with 7 power losses of all nodes and 5 of one, 66 splits and
+229 moves, without a violation. The product's authors made both VM runs.
+
+## Findings
+
+No run gave a wrong answer or lost an acknowledged write.
+
+| | Finding | Resolution |
+|---|---|---|
+| 1 | On a full disk, every audited request through that node got 500, on which clients do not fail over | It gets 429 now |
+| 2 | `cluster start -- OPTION` on an existing cluster ignored the option silently, even `--accept-data-loss` | Refused, with the way to change it |
+| 3 | `cluster add-node` dropped the cluster's server options, such as `--backup-dir` | The new node inherits them |
+| 4 | With one range lost, `cluster start` waited 3 minutes and then stopped every node | The nodes keep running |
+| 5 | With two of three disks erased, no log line says why the ranges stay unavailable | Open; an alert fires after 30 minutes |
+
+94 variants of a CSV file and two ID lists (separators, encodings, titles, spreadsheet numbers) were read correctly or
+refused with the cause.
+
+Two false alarms. The first probes of P4 sent `timeout_ms=500`, and 14 got 504 instead of 503; they now use the default
+timeout and also compare `failed_ranges`. And one node died while it was stopped by SIGSTOP, at the moment when the shell that
+had started the run ended. A stopped process cannot exit by itself. The checker now records exit codes; it did not recur.
+
+## Does the checker find bugs?
+
+Eight patches of `testkit/planted-bugs` ran for 60 s each, with the faults that suit them.
+
+| Planted bug | Violations |
+|---|---|
+| `no-deduplication` | 418 |
+| `no-stale-sequence-check` | 134 |
+| `minority-read` | 115 |
+| `unknown-reported-as-rejected` | 3 |
+| `no-bounds-check-at-apply` | 0 at first, since splits were too rare to meet a write. 727 with `split_races.py`, which was added for this |
+| `no-tiling-overlap-check`, `ack-at-commit`, `no-rollback-evidence` | 0 |
+
+So a clean run says little about races of a few messages; the [simulator](simulator.md) covers those.
+
+## One-hour soak
+
+Commit 0c79d86, four nodes with 512 MiB heaps, 16.8 million users in 24 dense tags. The load was about 95 counts and 40
+updates of 200 pairs per second, and every 4 s a 2 MB import, a save, two exports and a drop. Some exports were abandoned
+midway. There were 10 kills, 11 pauses, 9 manual splits and 40 moves. All 345,456 checked answers were right, and no node
+logged an error. The load script was a throwaway and is not in the repository.
+
+The table gives the median (maximum) of samples taken every 20 s on the two nodes that were never restarted. Latencies
+are medians of per-minute percentiles, and include the Python client.
+
+| Per node | Minutes 0-20 | 20-40 | 40-60 |
+|---|---|---|---|
+| Live heap, MiB | 30 (188) | 29 (44) | 27 (55) |
+| Anonymous RSS, MiB | 403 (729) | 401 (434) | 401 (454) |
+| Disk, MiB | 167 (302) | 171 (304) | 182 (302) |
+| File descriptors | 86 (91) | 86 (89) | 86 (90) |
+| Threads | 97 (101) | 98 (99) | 98 (104) |
+| Mappings | 659 (711) | 668 (707) | 664 (711) |
+| Mappings of deleted files | 17 (41) | 19 (29) | 20 (31) |
+| Count p50 / p99, ms | 3.6 / 16.3 | 3.8 / 18.3 | 3.7 / 18.5 |
+| Update p50 / p99, ms | 12.9 / 44.6 | 13.3 / 42.7 | 13.5 / 47.7 |
+
+No maximum grew beyond a few threads. The soak predates the last hour of commits, among them message pacing and the tag cache on huge pages.
+
+## Fixtures
+
+`DataDirectoryTest` opens a data directory and restores a backup of format version 1, both in
+`testkit/src/test/resources`, and checks their counts.
