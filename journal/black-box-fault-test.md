@@ -39,6 +39,7 @@ on real machines with `--url`.
 |---|---|---|---|
 | All 14 faults once, seed 1 | 60, 158 | 4,800 | 0 |
 | `dimension_033`, 44 kills and pauses | 270, 736 | 29,050 | 0 |
+| All 14 faults for 7 minutes | 72, 985 | 28,453 | 0 |
 | No faults, 40 s | 93, 171 | 6,990 | 13 |
 
 The 13 were refusals with 429. A page of user IDs reserved memory for its `limit`, 32 MB, although it held under 200 IDs, so a
