@@ -60,9 +60,13 @@ so rarer bugs may remain.
 - A write without a producer ID can overtake an abandoned write that had one. The model had ordered them.
 - A cluster under constant moves is never fully in sync at a polling instant.
 - A range that loses two of its four voters during a move has no majority, although two of the original three are up.
-- One seed in about 75,000 restored a block snapshot 0.1 s after the leader had been cut off, and replicas diverged. That is
-  the documented case without evidence: followers do not hear from each other, so the leader was the only witness. The run now
-  waits for an election before such a restore. The case is wider than it sounds, since one unreachable node can be enough.
+
+## A real loss that the runs exclude
+
+One seed in about 75,000 restored a block snapshot 0.1 s after the leader had been cut off, and replicas diverged, so
+acknowledged writes can be lost. That is the documented case without evidence: followers do not hear from each other, so the
+leader was the only witness. The run now waits for an election before such a restore, so the passing seeds say nothing about
+this case. It is wider than it sounds, since one unreachable node can be enough.
 
 ## Planted bugs
 
