@@ -40,7 +40,17 @@ Nine nodes on the same shared machine, 2^26 users, 1,000 tags, and 300 exports, 
 At the higher rates the paced runs were worse, although they sent a fifth of the bytes. The load average rose to between 61
 and 75 on 32 cores, and the nodes got 11 to 13 cores with pacing and 17 without, so other work may explain it. There was no
 run without exports to confirm that, and the cause of the failed exports is unknown. The first paced run directly followed
-the load, and its check did not finish. The `exports` scenario has to be repeated on a quiet machine.
+the load, and its check did not finish.
+
+The `exports` scenario on a machine that ran nothing else decided it: `local`, 500 counts/s, 500,000 updates/s, one run of 20 s
+each, no failed request and no wrong answer.
+
+| Commit | Count p50, ms | Count p99, ms | Update p50, ms | Exports completed |
+|---|---|---|---|---|
+| 9950e03, no pacing | 240 | 2,008 | 439 | 618 |
+| de36483, paced | 17 | 647 | 34 | 300 |
+
+Pacing stays. It brings counts under 1 s, but not near the goal of 75 ms.
 
 ## What is left
 
