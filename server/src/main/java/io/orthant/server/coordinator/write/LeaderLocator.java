@@ -136,6 +136,11 @@ final class LeaderLocator {
                     .add(route.getInterval());
         }
         search.round++;
+        if (search.round % SILENT_ROUND_COUNT == 0) {
+            // The replica that reported the term may have lost it with its disk; one that still has it reports it
+            // again.
+            search.term = 0;
+        }
         // Aligned to the period, so that the searches for the ranges of one failed node share their messages.
         long periodNanos = MILLISECONDS.toNanos(1L << Math.min(search.round, MAX_ROUND_EXPONENT));
         loop.schedule(periodNanos - Math.floorMod(loop.getNanoTime(), periodNanos), () -> {
