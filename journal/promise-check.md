@@ -118,3 +118,6 @@ No maximum grew beyond a few threads. The soak predates the last hour of commits
 
 `DataDirectoryTest` opens a data directory and restores a backup of format version 1, both in
 `testkit/src/test/resources`, and checks their counts.
+
+After the last code change, commit 4321e29, a run of 60 s made 5,219 checks under 8 faults with no violation. It included no lost
+majority.

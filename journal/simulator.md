@@ -54,6 +54,11 @@ At commit c61eed5, seeds 1 to 100,000 pass. They cover 505 simulated hours, 1.2 
 260,226 moves, 5.3 million acknowledged writes and 7.6 million checked queries. The run before it still found a stale count,
 so rarer bugs may remain.
 
+Message pacing changed every seed's timing, so about 65,000 seeds ran again at commit 0bd5ee5. Seeds 794 and 57397 failed:
+writes to one range kept failing through one node, although in seed 794 all replicas named the same leader. The search for a
+leader ignores claims below the highest term that it has seen, and a term can vanish with a replica's disk. Since commit 4321e29
+the search forgets that term every 28 rounds; both seeds and seeds 1 to 1,500 pass there.
+
 ## Wrong alarms of the checks
 
 - A parent and its right half do overlap on one node, briefly after a restart, until the parent replays the split.
