@@ -25,25 +25,32 @@ final class Applier {
         /** Called in log order, when {@link #getView} already includes the entry. */
         void onApplied(long index, RangeState.Result result);
 
-        /** The state is back from a worker. */
+        /** The state is back from a worker, or memory has been released. */
         void onIdle();
     }
 
     private final Environment environment;
+    private final DeltaBudget budget;
     private final Listener listener;
+    private final Runnable retry;
     private final Queue<Runnable> exclusiveTasks = new ArrayDeque<>();
     private RangeState state;
     private ReadView view;
     private long deltaBytes;
 
     private long storedBytes;
+    private long chargedBytes;
     private boolean isLent;
+    private boolean isClosed;
 
-    Applier(Environment environment, RangeState state, Listener listener) {
+    Applier(Environment environment, DeltaBudget budget, RangeState state, Listener listener) {
         this.environment = environment;
+        this.budget = budget;
         this.listener = listener;
         this.state = state;
+        retry = listener::onIdle;
         view = state.createView();
+        updateCharge(0);
     }
 
     ReadView getView() {
@@ -88,6 +95,7 @@ final class Applier {
         } else {
             task.accept(state);
             view = state.createView();
+            updateCharge(0);
         }
     }
 
@@ -98,26 +106,46 @@ final class Applier {
     }
 
     void applyThrough(RaftLog log, long commitIndex) {
-        if (isLent || view.appliedIndex() >= commitIndex) {
+        boolean isLarge =
+                log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > SMALL_ENTRY_BYTES;
+        if (isLent || view.appliedIndex() >= commitIndex || !budget.admitsEntries(isLarge, retry)) {
             return;
         }
         List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);
-        if (log.getBytesBetween(view.appliedIndex(), commitIndex) > SMALL_ENTRY_BYTES) {
-            applyOnWorker(entries);
+        if (isLarge) {
+            long entryBytes = log.getBytesBetween(view.appliedIndex(), view.appliedIndex() + entries.size());
+            applyOnWorker(entries, budget.estimateGrowth(entryBytes));
             return;
         }
         List<@Nullable Command> commands = decodeCommands(entries);
-        if (commands.stream().anyMatch(RangeState::isExpensive)) {
-            applyOnWorker(entries);
-        } else {
-            publish(applyEntries(entries, commands));
+        if (commands.stream().noneMatch(RangeState::isExpensive)) {
+            publish(applyEntries(entries, commands, chargedBytes + budget.getMaxEstimate()));
+            if (view.appliedIndex() < commitIndex) {
+                retry.run();
+            }
+        } else if (budget.admitsEntries(true, retry)) {
+            applyOnWorker(entries, budget.getMaxEstimate());
         }
     }
 
-    private void applyOnWorker(List<Entry> entries) {
+    /** Returns the replica's charge to the budget. */
+    void close() {
+        isClosed = true;
+        updateCharge(0);
+    }
+
+    private void updateCharge(long estimatedGrowthBytes) {
+        long previousBytes = chargedBytes;
+        chargedBytes = isClosed ? 0 : getDeltaBytes() + estimatedGrowthBytes;
+        budget.changeCharge(chargedBytes - previousBytes);
+    }
+
+    private void applyOnWorker(List<Entry> entries, long estimatedGrowthBytes) {
+        updateCharge(estimatedGrowthBytes);
+        long maxDeltaBytes = chargedBytes;
         isLent = true;
         environment.workers().execute(Priority.WRITE, () -> {
-            List<RangeState.Result> results = applyEntries(entries, decodeCommands(entries));
+            List<RangeState.Result> results = applyEntries(entries, decodeCommands(entries), maxDeltaBytes);
             environment.loop().execute(() -> {
                 isLent = false;
                 publish(results);
@@ -137,10 +165,15 @@ final class Applier {
         return commands;
     }
 
-    private List<RangeState.Result> applyEntries(List<Entry> entries, List<@Nullable Command> commands) {
+    /** Stops after the entry that takes the delta to {@code maxDeltaBytes}. */
+    private List<RangeState.Result> applyEntries(
+            List<Entry> entries, List<@Nullable Command> commands, long maxDeltaBytes) {
         List<RangeState.Result> results = new ArrayList<>(entries.size());
         for (int offset = 0; offset < entries.size(); offset++) {
             results.add(state.apply(entries.get(offset), commands.get(offset)));
+            if (state.getStore().getDeltaBytes() >= maxDeltaBytes) {
+                break;
+            }
         }
         return results;
     }
@@ -148,6 +181,7 @@ final class Applier {
     private void publish(List<RangeState.Result> results) {
         long index = view.appliedIndex();
         view = state.createView();
+        updateCharge(0);
         for (RangeState.Result result : results) {
             listener.onApplied(++index, result);
         }

@@ -21,6 +21,7 @@ final class MemoryBudget {
 
     private final long heapBytes;
     private final long producerLimitBytes;
+    private final DeltaBudget deltaBudget;
     private long producerBytes;
     private long usedBytes;
     private boolean isDiskLow;
@@ -29,6 +30,11 @@ final class MemoryBudget {
     MemoryBudget(long heapBytes) {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
         producerLimitBytes = Math.clamp(heapBytes / 6, MIN_PRODUCER_BYTES, MAX_PRODUCER_BYTES);
+        deltaBudget = new DeltaBudget(this.heapBytes / 6);
+    }
+
+    DeltaBudget getDeltaBudget() {
+        return deltaBudget;
     }
 
     /** The usage above which checkpoints run. A restart replays this much. */

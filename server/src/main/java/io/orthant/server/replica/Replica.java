@@ -59,7 +59,7 @@ final class Replica implements LocalReplica {
         this.host = host;
         Environment environment = host.getEnvironment();
         loop = environment.loop();
-        applier = new Applier(environment, state, new Applier.Listener() {
+        applier = new Applier(environment, host.getMemory().getDeltaBudget(), state, new Applier.Listener() {
             @Override
             public void onApplied(long index, RangeState.Result result) {
                 handleResult(index, result);
@@ -319,6 +319,7 @@ final class Replica implements LocalReplica {
 
     void close() {
         isClosed = true;
+        applier.close();
         updateLeadership();
         releaseViewWaiters();
     }

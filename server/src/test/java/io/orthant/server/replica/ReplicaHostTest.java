@@ -15,6 +15,7 @@ import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 class ReplicaHostTest {
     private static final RecordCodec CODEC = new RecordCodec(ReplicaMessages.TYPES);
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final long HEAP_BYTES = 512 << 10;
     private static final long CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
     private static final Plan PLAN = Plan.compile(ExpressionParser.parse("a"));
 
@@ -214,6 +217,30 @@ class ReplicaHostTest {
     }
 
     @Test
+    void sparseIdsWaitForACheckpointInsteadOfGrowingTheDelta() {
+        addUsers(0, 1);
+        // All entries are admitted: they take a fifth of the heap. Their delta would take three times the heap.
+        int writeCount = 160;
+        int idsPerWrite = 100;
+        List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+        for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
+            long[] userIds = LongStream.range(0, idsPerWrite)
+                    .map(index -> (sequence * idsPerWrite + index) * CHUNK_SIZE)
+                    .toArray();
+            outcomes.add(startProposal("n1", createWrite(IdInterval.ALL, ++sequence, UpdateBatch.Kind.ADD, userIds)));
+        }
+        simulation.waitUntil(
+                () -> {
+                    assertThat(hosts.get("n1").findReplica(0).getApplier().getDeltaBytes())
+                            .isLessThan(HEAP_BYTES / 2);
+                    return outcomes.getLast().isDone();
+                },
+                TIMEOUT);
+        assertThat(outcomes).allMatch(outcome -> outcome.join() == Outcome.DONE);
+        awaitCount(0, 1 + writeCount * idsPerWrite, "n1", "n2", "n3");
+    }
+
+    @Test
     void unsavedEntriesOfALargeHeapFitOneLogBatch() {
         MemoryBudget memory = new MemoryBudget(64L << 30);
         memory.setUsedBytes((1 << 30) + 1);
@@ -227,7 +254,7 @@ class ReplicaHostTest {
     }
 
     private void startNode(String nodeId) {
-        SimulatedProcess process = machines.get(nodeId).startProcess(512 << 10, new SimpleMeterRegistry());
+        SimulatedProcess process = machines.get(nodeId).startProcess(HEAP_BYTES, new SimpleMeterRegistry());
         ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), acceptsDataLoss);
         hosts.put(nodeId, host);
         processes.put(nodeId, process);
@@ -267,9 +294,9 @@ class ReplicaHostTest {
                 .isEqualTo(Outcome.DONE);
     }
 
-    private static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long userId) {
+    private static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long... userIds) {
         byte[] batch = new UpdateBatch.Builder()
-                .append(kind, "a", IdSet.of(userId))
+                .append(kind, "a", IdSet.of(userIds))
                 .build()
                 .getBytes();
         return new Write(interval, "producer", sequence, new Operation.Update(batch));

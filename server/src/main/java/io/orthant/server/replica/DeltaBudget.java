@@ -1,0 +1,54 @@
+package io.orthant.server.replica;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Bounds the heap deltas of a node by delaying the application of committed entries until a checkpoint releases memory
+ * (I8). Admission cannot do that, since it sees only the size of an entry (journal/memory-budget.md).
+ */
+final class DeltaBudget {
+    /** An isolated ID takes 5 bytes of an entry, and up to 120 as a member and a known user in a delta. */
+    private static final int MAX_EXPANSION_FACTOR = 24;
+
+    private final long workerLimitBytes;
+    private final Set<Runnable> waiters = new LinkedHashSet<>();
+    private long chargedBytes;
+
+    /** @param workerLimitBytes must be above the threshold of checkpoints, or none would release memory */
+    DeltaBudget(long workerLimitBytes) {
+        this.workerLimitBytes = workerLimitBytes;
+    }
+
+    /** Returns the charge for entries of {@code entryBytes} while a worker applies them. */
+    long estimateGrowth(long entryBytes) {
+        return Math.min(entryBytes * MAX_EXPANSION_FACTOR, getMaxEstimate());
+    }
+
+    /** Returns the charge for an entry whose size says nothing about its effect, so that at most two run at a time. */
+    long getMaxEstimate() {
+        return workerLimitBytes / 2;
+    }
+
+    /**
+     * Returns whether entries may be applied now; if not, {@code retry} runs once the charge has dropped. The small entries
+     * that the event loop applies have a higher limit, which no estimate of a worker can reach.
+     */
+    boolean admitsEntries(boolean isOnWorker, Runnable retry) {
+        boolean isAdmitted = chargedBytes < workerLimitBytes + (isOnWorker ? 0 : getMaxEstimate());
+        if (!isAdmitted) {
+            waiters.add(retry);
+        }
+        return isAdmitted;
+    }
+
+    void changeCharge(long differenceBytes) {
+        chargedBytes += differenceBytes;
+        if (differenceBytes < 0 && !waiters.isEmpty()) {
+            List<Runnable> retries = List.copyOf(waiters);
+            waiters.clear();
+            retries.forEach(Runnable::run);
+        }
+    }
+}
