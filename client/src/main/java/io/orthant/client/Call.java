@@ -18,7 +18,7 @@ final class Call {
     /** Lets the node's own timeout error, which names the failed ranges, arrive before the client gives up. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A third attempt covers a hedge that was sent to another failed node. */
+    /** A third attempt covers a hedge that was sent to another failed node. More follow only if all are suspected. */
     private static final int MAX_CONCURRENT_ATTEMPTS = 3;
 
     /** When this many nodes refuse a query, the cause is in the cluster, and the caller should learn it promptly. */
@@ -92,9 +92,12 @@ final class Call {
             return null;
         }
         if (!pending.isEmpty()) {
+            pending.forEach(attempt -> attempt.endpoint.suspectIfCheckOverdue(now, policy.getDelayNanos()));
             boolean isFailover =
-                    pending.stream().allMatch(attempt -> attempt.endpoint.isSuspected()) && !endpoint.isSuspected();
-            if (pending.size() == MAX_CONCURRENT_ATTEMPTS || !(isFailover || policy.tryAcquireToken())) {
+                    pending.stream().allMatch(attempt -> attempt.endpoint.isSuspected()) && endpoint.isResponsive();
+            if (!isFailover && (pending.size() >= MAX_CONCURRENT_ATTEMPTS || !policy.tryAcquireToken())) {
+                // When many nodes fail at once, the tokens do not suffice to find them all.
+                pending.forEach(attempt -> dispatcher.checkLiveness(attempt.endpoint, now));
                 return null;
             }
             dispatcher.recordHedge();

@@ -1,7 +1,6 @@
 package io.orthant.client;
 
 import io.orthant.client.api.NodesResponse;
-import java.net.URI;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -90,7 +89,8 @@ final class Dispatcher implements AutoCloseable {
             Request request = new Request("/v1/nodes", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
             discovery = new Call(this, request, List.of())
                     .start()
-                    .thenAcceptAsync(body -> endpoints.setMembers(parseMemberUrls(body)))
+                    .thenAcceptAsync(body -> endpoints.setMembers(
+                            Bodies.parse(body, NodesResponse.class).nodes()))
                     .exceptionally(failure -> {
                         LOGGER.debug("node discovery failed", failure);
                         if (OrthantException.from(failure).getCode().isRetryable()) {
@@ -132,6 +132,18 @@ final class Dispatcher implements AutoCloseable {
         return timer.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
     }
 
+    /** Asks a late node for a response that costs it nothing, which tells a failed node from a busy one. */
+    void checkLiveness(Endpoint endpoint, long now) {
+        if (endpoint.tryStartCheck(now)) {
+            transport.send(endpoint.url, PROBE, PROBE.timeout()).whenComplete((body, failure) -> {
+                if (failure != null) {
+                    endpoint.suspect();
+                }
+                endpoint.finishCheck();
+            });
+        }
+    }
+
     void recordHedge() {
         hedgeCount.increment();
     }
@@ -156,13 +168,6 @@ final class Dispatcher implements AutoCloseable {
     public void close() {
         isClosed = true;
         transport.close();
-    }
-
-    private static List<URI> parseMemberUrls(byte[] body) {
-        return Bodies.parse(body, NodesResponse.class).nodes().stream()
-                .filter(node -> !node.httpUrl().isEmpty())
-                .map(node -> ClientBuilder.parseUrl(node.httpUrl()))
-                .toList();
     }
 
     private void probe(Endpoint endpoint) {

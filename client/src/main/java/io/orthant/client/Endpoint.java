@@ -1,7 +1,9 @@
 package io.orthant.client;
 
 import java.net.URI;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A node's URL and what the client has observed of its health. Thread-safe. */
 final class Endpoint {
@@ -11,7 +13,12 @@ final class Endpoint {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final URI url;
+    /** Null until discovery has reported one. */
+    volatile @Nullable String zone;
+
     private volatile boolean isSuspected;
+    private boolean isCheckPending;
+    private long checkStartNanos;
     private long lastSuccessNanos = System.nanoTime();
     private long nextProbeNanos;
     private int lostRaceCount;
@@ -48,6 +55,41 @@ final class Endpoint {
     synchronized void clearSuspicion() {
         isSuspected = false;
         lostRaceCount = 0;
+    }
+
+    /** Returns true, and expects {@link #finishCheck}, unless a liveness check is already pending. */
+    synchronized boolean tryStartCheck(long now) {
+        if (isCheckPending || isSuspected) {
+            return false;
+        }
+        isCheckPending = true;
+        checkStartNanos = now;
+        return true;
+    }
+
+    synchronized void finishCheck() {
+        isCheckPending = false;
+    }
+
+    synchronized void suspectIfCheckOverdue(long now, long timeoutNanos) {
+        if (isCheckPending && now - checkStartNanos >= timeoutNanos) {
+            suspect();
+        }
+    }
+
+    /** Returns whether the node is neither suspected nor being checked. */
+    synchronized boolean isResponsive() {
+        return !isSuspected && !isCheckPending;
+    }
+
+    boolean sharesZoneWithAny(Collection<Endpoint> others) {
+        String ownZone = zone;
+        for (Endpoint other : others) {
+            if (ownZone != null && ownZone.equals(other.zone)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns true at most once per probe interval. */

@@ -1,11 +1,14 @@
 package io.orthant.client;
 
+import io.orthant.client.api.NodeInfo;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,6 +23,13 @@ final class EndpointPool {
     /** Hedges go to this many discovered nodes, so that their connections stay open in a cluster of any size. */
     private static final int FALLBACK_SPREAD = 3;
 
+    /** From the strictest to the weakest. */
+    private enum Requirement {
+        HEALTHY_IN_OTHER_ZONE,
+        HEALTHY,
+        NONE
+    }
+
     private final List<Endpoint> configured;
     private final Consumer<Endpoint> prober;
     private final AtomicInteger turn;
@@ -32,19 +42,28 @@ final class EndpointPool {
         turn = new AtomicInteger(new SplittableRandom().nextInt(urls.size()));
     }
 
-    /** Returns an endpoint that is not in {@code excluded}, healthy if possible, or null if there is none. */
+    /**
+     * Returns an endpoint that is not in {@code excluded}, or null if there is none. If possible it is healthy and in
+     * another zone than those, since the nodes of a zone fail together.
+     */
     @Nullable
     Endpoint choose(Collection<Endpoint> excluded) {
         int index = turn.getAndIncrement() & Integer.MAX_VALUE;
         List<Endpoint> others = discovered;
-        Endpoint chosen = scan(configured, index, excluded, true);
-        if (chosen == null) {
-            chosen = scan(others, index % FALLBACK_SPREAD, excluded, true);
+        for (Requirement requirement : Requirement.values()) {
+            Endpoint chosen = scan(configured, index, excluded, requirement);
+            if (chosen == null) {
+                chosen = scan(
+                        others,
+                        requirement == Requirement.NONE ? index : index % FALLBACK_SPREAD,
+                        excluded,
+                        requirement);
+            }
+            if (chosen != null) {
+                return chosen;
+            }
         }
-        if (chosen == null) {
-            chosen = scan(configured, index, excluded, false);
-        }
-        return chosen != null ? chosen : scan(others, index, excluded, false);
+        return null;
     }
 
     /** Returns all known nodes in turn, healthy ones if possible, to spread bulk transfers. */
@@ -52,7 +71,8 @@ final class EndpointPool {
         List<Endpoint> all = new ArrayList<>(configured);
         all.addAll(discovered);
         int index = turn.getAndIncrement() & Integer.MAX_VALUE;
-        return Objects.requireNonNullElse(scan(all, index, List.of(), true), all.get(index % all.size()));
+        return Objects.requireNonNullElse(
+                scan(all, index, List.of(), Requirement.HEALTHY), all.get(index % all.size()));
     }
 
     /** Returns the known endpoints among {@code urls}, in that order. */
@@ -63,9 +83,15 @@ final class EndpointPool {
                 .toList();
     }
 
-    synchronized void setMembers(List<URI> memberUrls) {
+    synchronized void setMembers(List<NodeInfo> nodes) {
+        Map<URI, NodeInfo> nodesByUrl = new HashMap<>();
+        for (NodeInfo node : nodes) {
+            if (!node.httpUrl().isEmpty()) {
+                nodesByUrl.put(ClientBuilder.parseUrl(node.httpUrl()), node);
+            }
+        }
         // A URL with another scheme could send the token in clear text.
-        Set<URI> remaining = new HashSet<>(memberUrls);
+        Set<URI> remaining = new HashSet<>(nodesByUrl.keySet());
         remaining.removeIf(url -> !url.getScheme().equals(configured.get(0).url.getScheme()));
         configured.forEach(endpoint -> remaining.remove(endpoint.url));
         List<Endpoint> members = new ArrayList<>();
@@ -77,18 +103,23 @@ final class EndpointPool {
         List<Endpoint> added = remaining.stream().map(Endpoint::new).collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(added);
         members.addAll(added);
+        Stream.concat(configured.stream(), members.stream()).forEach(endpoint -> {
+            NodeInfo node = nodesByUrl.get(endpoint.url);
+            endpoint.zone = node == null || "".equals(node.zone()) ? null : node.zone();
+        });
         discovered = List.copyOf(members);
     }
 
     private @Nullable Endpoint scan(
-            List<Endpoint> endpoints, int startIndex, Collection<Endpoint> excluded, boolean requiresHealthy) {
+            List<Endpoint> endpoints, int startIndex, Collection<Endpoint> excluded, Requirement requirement) {
         for (int offset = 0; offset < endpoints.size(); offset++) {
             Endpoint endpoint = endpoints.get((startIndex % endpoints.size() + offset) % endpoints.size());
-            if (requiresHealthy && endpoint.isSuspected()) {
+            if (requirement != Requirement.NONE && endpoint.isSuspected()) {
                 if (endpoint.tryStartProbe()) {
                     prober.accept(endpoint);
                 }
-            } else if (!excluded.contains(endpoint)) {
+            } else if (!excluded.contains(endpoint)
+                    && !(requirement == Requirement.HEALTHY_IN_OTHER_ZONE && endpoint.sharesZoneWithAny(excluded))) {
                 return endpoint;
             }
         }

@@ -99,6 +99,29 @@ class OrthantClientTest {
     }
 
     @Test
+    void findsManyFailedNodesWithoutHedgeTokens() throws IOException {
+        StubNode[] nodes = new StubNode[18];
+        for (int index = 0; index < nodes.length; index++) {
+            nodes[index] = startNode(StubNode.PAUSED);
+        }
+        OrthantClient client = connect(nodes);
+        // Hedges that win no race use up the tokens.
+        QueryOptions query = QueryOptions.DEFAULT.withTimeout(Duration.ofMillis(200));
+        IntStream.range(0, 10)
+                .mapToObj(index -> client.countAsync("a", query))
+                .toList()
+                .forEach(count -> catchFailure(() -> Dispatcher.await(count)));
+        nodes[0].handler = COUNT;
+        nodes[9].handler = COUNT;
+
+        List<CompletableFuture<CountResponse>> counts = IntStream.range(0, nodes.length)
+                .mapToObj(index -> client.countAsync("a", QueryOptions.DEFAULT.withTimeout(Duration.ofSeconds(20))))
+                .toList();
+
+        assertThat(counts).allSatisfy(count -> assertThat(count.join().count()).isEqualTo(7));
+    }
+
+    @Test
     void limitsHedgesWhenEveryNodeIsSlow() throws IOException {
         OrthantClient client = connect(startNode(StubNode.PAUSED), startNode(StubNode.PAUSED));
         QueryOptions query = QueryOptions.DEFAULT.withTimeout(Duration.ofMillis(400));
