@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -32,12 +34,20 @@ final class BenchRunOptions {
             description = "Checked but not measured (default: ${DEFAULT-VALUE}).")
     double warmUpSeconds = 15;
 
-    @Option(names = "--counts-per-second", description = "Over all client machines (default: the profile's, or 1000).")
-    @Nullable
-    Double countsPerSecond;
+    @Option(
+            names = "--counts-per-second",
+            split = ",",
+            paramLabel = "RATE",
+            description =
+                    "Over all client machines (default: the profile's, or 1000). A list gives one measurement each.")
+    List<Double> countRates = new ArrayList<>();
 
-    @Option(names = "--updates-per-second", description = "Pairs, in requests of 5,000 (default: ${DEFAULT-VALUE}).")
-    double updatesPerSecond = LoadSettings.REFERENCE_UPDATES_PER_SECOND;
+    @Option(
+            names = "--updates-per-second",
+            split = ",",
+            paramLabel = "RATE",
+            description = "Pairs, in requests of 5,000 (default: 500000). A list gives one measurement each.")
+    List<Double> updateRates = new ArrayList<>();
 
     @Option(names = "--connections", description = "The limit of counts in flight (default: ${DEFAULT-VALUE}).")
     int connectionCount = LoadSettings.REFERENCE_CONNECTION_COUNT;
@@ -69,24 +79,32 @@ final class BenchRunOptions {
     /** Returns the exit code: 1 if an answer was wrong. */
     int runBenchmark(OrthantClient client, ClientGroup group, double defaultCountsPerSecond, PrintWriter output)
             throws IOException {
-        LoadSettings settings = new LoadSettings(
-                warmUpSeconds,
-                durationSeconds,
-                Objects.requireNonNullElse(countsPerSecond, defaultCountsPerSecond),
-                updatesPerSecond,
-                connectionCount,
-                burstSize,
-                exportCount,
-                stalledExportCount);
+        List<LoadSettings> steps = IntStream.range(0, Math.max(1, Math.max(countRates.size(), updateRates.size())))
+                .mapToObj(index -> new LoadSettings(
+                        warmUpSeconds,
+                        durationSeconds,
+                        getRate(countRates, index, defaultCountsPerSecond),
+                        getRate(updateRates, index, LoadSettings.REFERENCE_UPDATES_PER_SECOND),
+                        connectionCount,
+                        burstSize,
+                        exportCount,
+                        stalledExportCount))
+                .toList();
+        if (saturatedKind != null && steps.size() > 1) {
+            throw new IllegalArgumentException("--saturate needs one initial rate, but got " + steps.size());
+        }
         PrintWriter firstClientOutput = group.isFirst() ? output : new PrintWriter(Writer.nullWriter());
         TextReport report = new TextReport(firstClientOutput);
         BenchmarkRun run = new BenchmarkRun(client, group, seed);
         firstClientOutput.println("running with --seed " + seed);
         firstClientOutput.flush();
         if (saturatedKind == null) {
-            report.printMeasurement(run.measureLoad(settings));
+            for (LoadSettings settings : steps) {
+                report.printMeasurement(run.measureLoad(settings));
+            }
         } else {
-            double rate = SaturationSearch.findSaturationRate(run, settings, saturatedKind, report::printMeasurement);
+            double rate =
+                    SaturationSearch.findSaturationRate(run, steps.getFirst(), saturatedKind, report::printMeasurement);
             firstClientOutput.printf(Locale.ROOT, "%nsaturation: %.0f per second%n", rate);
         }
         BenchmarkResult result = run.checkAnswers();
@@ -95,5 +113,10 @@ final class BenchRunOptions {
             result.writeFile(outputFile);
         }
         return result.check().wrongCount() == 0 ? 0 : 1;
+    }
+
+    /** The last rate of a list also applies to all later measurements. */
+    private static double getRate(List<Double> rates, int index, double defaultRate) {
+        return rates.isEmpty() ? defaultRate : rates.get(Math.min(index, rates.size() - 1));
     }
 }
