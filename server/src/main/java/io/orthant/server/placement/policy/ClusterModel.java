@@ -26,6 +26,7 @@ public final class ClusterModel {
     final List<NodeModel> nodes = new ArrayList<>();
     final List<NodeModel> activeNodes = new ArrayList<>();
     final List<RangeModel> ranges = new ArrayList<>();
+    final int cellCount;
     double totalBytes;
     double totalWriteRate;
 
@@ -34,8 +35,10 @@ public final class ClusterModel {
     /** Every node that a range names must be in {@code nodeFacts}. */
     public ClusterModel(List<NodeFacts> nodeFacts, List<RangeFacts> rangeFacts) {
         Map<String, NodeModel> nodesById = new HashMap<>();
+        NodeCells cells = new NodeCells(nodeFacts, NodeFacts::nodeId, NodeFacts::zone, NodeCells.DEFAULT_MIN_SIZE);
+        cellCount = cells.getCells().size();
         for (NodeFacts facts : nodeFacts) {
-            NodeModel node = new NodeModel(facts);
+            NodeModel node = new NodeModel(facts, cells.getCellIndex(facts.nodeId()));
             nodesById.put(facts.nodeId(), node);
             nodes.add(node);
             if (node.isActive()) {

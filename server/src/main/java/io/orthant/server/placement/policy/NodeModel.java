@@ -7,6 +7,7 @@ import java.util.List;
 /** A node with the load that it has once all assignments so far are carried out. */
 final class NodeModel {
     final NodeFacts facts;
+    final int cellIndex;
     final List<RangeModel> ranges = new ArrayList<>();
     double leaderCost;
     double bytes;
@@ -16,8 +17,9 @@ final class NodeModel {
     /** The cost of the leaderships that the current planning round has assigned to this node. */
     double gainedLeaderCost;
 
-    NodeModel(NodeFacts facts) {
+    NodeModel(NodeFacts facts, int cellIndex) {
         this.facts = facts;
+        this.cellIndex = cellIndex;
         this.usedMoveSlots = facts.usedMoveSlots();
     }
 
@@ -38,6 +40,15 @@ final class NodeModel {
             }
         }
         return peerCount;
+    }
+
+    boolean sharesCellWithAny(List<NodeModel> others) {
+        for (NodeModel other : others) {
+            if (other.cellIndex == cellIndex) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int countSharedRanges(NodeModel other) {

@@ -33,6 +33,9 @@ public final class ReplicaBalancer {
 
     private static final int CANDIDATES_PER_ZONE = 4;
 
+    /** A move inside the range's cell adds no message to a count, so only a much larger gain outweighs it. */
+    private static final double SAME_CELL_GAIN_FACTOR = 4;
+
     private record Move(RangeModel range, NodeModel target, double gain) {}
 
     private ReplicaBalancer() {}
@@ -78,7 +81,13 @@ public final class ReplicaBalancer {
         return candidates;
     }
 
-    private static @Nullable Move findBestMove(ClusterModel model, NodeModel source, Set<NodeModel> candidates) {
+    private static @Nullable Move findBestMove(ClusterModel model, NodeModel source, Set<NodeModel> leastLoaded) {
+        Set<NodeModel> candidates = new LinkedHashSet<>(leastLoaded);
+        if (model.cellCount > 1) {
+            model.activeNodes.stream()
+                    .filter(node -> node.cellIndex == source.cellIndex)
+                    .forEach(candidates::add);
+        }
         Move best = null;
         boolean isOverloaded = source.bytes > BYTE_OVERLOAD_FACTOR * model.getMeanBytes()
                 || source.writeRate > WRITE_OVERLOAD_FACTOR * model.getReferenceWriteRate();
@@ -110,6 +119,7 @@ public final class ReplicaBalancer {
                         .filter(voter -> target.countSharedRanges(voter) > 0)
                         .count();
                 gain *= 1 + 0.25 * peerCount + (range.leader == source ? 0 : 0.25);
+                gain *= target.sharesCellWithAny(others) ? SAME_CELL_GAIN_FACTOR : 1;
                 if (best == null || gain > best.gain) {
                     best = new Move(range, target, gain);
                 }

@@ -5,8 +5,13 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for one more replica of a range: another zone first, then low load and existing peers. */
+/** Chooses the node for one more replica of a range: another zone first, then its cell, low load and existing peers. */
 final class TargetSelector {
+    /**
+     * A node in a voter's cell is preferred to one that holds this many ranges less. During a first load, cells differ by
+     * up to three replicas per node, because each gets one leader per node at a time.
+     */
+    private static final double CELL_BONUS_RANGES = 3;
     /**
      * A node that already shares a range with a voter is preferred to one that holds this many ranges less. Appends and
      * attestations between two nodes share messages, so fewer peers mean fewer messages.
@@ -44,6 +49,9 @@ final class TargetSelector {
                 continue;
             }
             double score = getLoad(model, node);
+            if (node.sharesCellWithAny(otherVoters)) {
+                score -= CELL_BONUS_RANGES * range.bytes / model.getMeanBytes();
+            }
             if (peers.contains(node)) {
                 score -= getPeerBonus(node, otherVoters) * range.bytes / model.getMeanBytes();
             }

@@ -82,9 +82,9 @@ class CountsUnderFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"PAUSE, n2", "PAUSE, n7", "KILL, n2", "KILL, n7", "SLOW_NETWORK, n2", "SLOW_NETWORK, n7"})
+    @CsvSource({"PAUSE, n2", "PAUSE, n3", "KILL, n2", "KILL, n3", "SLOW_NETWORK, n2", "SLOW_NETWORK, n3"})
     void failedDelegateIsHedged(Fault fault, String nodeId) {
-        // n2 is an aggregator, and n7 is the node to which all others forward.
+        // n2 is an aggregator, and n3 is the node to which all others forward.
         startCluster(3, FanOut.FORWARD_TREE);
         checkFault(fault, cluster.getNode(nodeId));
     }

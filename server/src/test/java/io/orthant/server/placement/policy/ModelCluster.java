@@ -167,6 +167,24 @@ final class ModelCluster {
         return (double) pairs.size() / nodes.size();
     }
 
+    NodeCells createCells() {
+        return new NodeCells(
+                List.copyOf(nodes.values()), NodeFacts::nodeId, NodeFacts::zone, NodeCells.DEFAULT_MIN_SIZE);
+    }
+
+    /** Returns the share of the ranges whose voters are all in one cell. */
+    double getSingleCellShare() {
+        NodeCells cells = createCells();
+        return (double) ranges.stream()
+                        .filter(range -> range.voters.stream()
+                                        .map(cells::getCellIndex)
+                                        .distinct()
+                                        .count()
+                                == 1)
+                        .count()
+                / ranges.size();
+    }
+
     private boolean isRunning(String nodeId) {
         Condition condition = Objects.requireNonNull(nodes.get(nodeId)).condition();
         return condition == Condition.ACTIVE || condition == Condition.DRAINING;

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** Coordinates the queries of other nodes, which batch here although they entered the cluster at different nodes. */
 final class DelegateService {
     /** A delegate also evaluates and replicates, so requests may take only a small share of a two-core machine. */
-    private static final int TARGET_REQUESTS_PER_SECOND = 500;
+    private static final int TARGET_REQUESTS_PER_SECOND = 1_000;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

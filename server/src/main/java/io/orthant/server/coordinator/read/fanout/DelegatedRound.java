@@ -30,18 +30,16 @@ final class DelegatedRound {
 
     private final Delegator delegator;
     private final Batch batch;
-    private final Slicer.Layout layout;
     private final HedgePolicy.Attempts attempts;
     private final List<SliceRead> reads = new ArrayList<>();
     private final List<JobResult> results = new ArrayList<>();
     private int pendingCount;
 
-    DelegatedRound(Delegator delegator, Batch batch, Slicer.Layout layout) {
+    DelegatedRound(Delegator delegator, Batch batch, List<Slicer.Slice> slices) {
         this.delegator = delegator;
         this.batch = batch;
-        this.layout = layout;
         attempts = delegator.hedgePolicy.createAttempts(batch);
-        layout.slices().forEach(slice -> reads.add(new SliceRead(slice)));
+        slices.forEach(slice -> reads.add(new SliceRead(slice)));
         batch.getJobs().forEach(job -> results.add(JobResult.ofNoRange(job, JobResult.Status.COMPLETE)));
         pendingCount = reads.size();
     }
@@ -81,7 +79,7 @@ final class DelegatedRound {
 
     private void sendSlice(SliceRead read) {
         String nodeId = read.triedNodeIds.size() < MAX_DELEGATE_ATTEMPTS
-                ? delegator.chooseDelegate(layout, read.slice, read.triedNodeIds)
+                ? delegator.chooseDelegate(read.slice, read.triedNodeIds)
                 : delegator.nodeId;
         read.triedNodeIds.add(nodeId);
         Request request =

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.QuorumReader;
@@ -12,7 +13,7 @@ import io.orthant.server.runtime.EventLoop;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** One level of delegation: either whole batches to a few coordinators, or their slices to one aggregator each. */
+/** One level of delegation: either whole batches to a few roots, or their slices to one aggregator each. */
 final class Delegator {
     final String nodeId;
     final EventLoop loop;
@@ -26,49 +27,38 @@ final class Delegator {
     private final ClusterView view;
     private final QuorumReader reader;
     private final Slicer slicer;
-    private final int maxDirectNodeCount;
 
-    /** A batch that involves at most {@code maxDirectNodeCount} nodes goes to {@code reader} instead. */
+    /** A batch that involves few nodes goes to {@code reader} instead. */
     Delegator(
             Environment environment,
             ClusterView view,
             RpcClient rpc,
             QuorumReader reader,
             boolean isForwarding,
-            int maxDirectNodeCount) {
+            FanOut fanOut) {
         this.view = view;
         this.reader = reader;
-        this.maxDirectNodeCount = maxDirectNodeCount;
         nodeId = environment.nodeId();
         loop = environment.loop();
         ticker = rpc.getTicker();
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         this.isForwarding = isForwarding;
-        slicer = new Slicer(loop, view, maxDirectNodeCount, isForwarding);
+        slicer = new Slicer(loop, view, fanOut, isForwarding);
     }
 
     /** Returns the number of messages sent. */
     int startBatch(Batch batch) {
-        if (view.getNodes().size() <= maxDirectNodeCount
-                || batch.getScope().intervals().isEmpty()) {
-            return reader.startBatch(batch);
-        }
-        Slicer.Layout layout = slicer.getLayout(batch.getScope().getBounds());
-        return layout.slices().isEmpty() ? reader.startBatch(batch) : new DelegatedRound(this, batch, layout).start();
+        Scope scope = batch.getScope();
+        List<Slicer.Slice> slices = scope.intervals().isEmpty() ? List.of() : slicer.getSlices(scope.getBounds());
+        return slices.isEmpty() ? reader.startBatch(batch) : new DelegatedRound(this, batch, slices).start();
     }
 
-    /**
-     * Aggregators are spread evenly from the start of the sorted nodes, and forwarding targets are the last nodes, so that
-     * no node has both roles. The first node, which usually runs the placement controller, has neither. The substitutes of
-     * each are its neighbors.
-     */
-    String chooseDelegate(Slicer.Layout layout, Slicer.Slice slice, List<String> triedNodeIds) {
-        List<String> nodeIds = layout.nodeIds();
-        int stride = Math.max(1, nodeIds.size() / layout.sliceCount());
-        int column = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), Math.min(width, stride));
+    /** Senders spread over the first {@link #width} delegates of the slice, and the later ones are their substitutes. */
+    String chooseDelegate(Slicer.Slice slice, List<String> triedNodeIds) {
+        List<String> nodeIds = slice.delegateNodeIds();
+        int firstIndex = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), width);
         for (int offset = 0; offset < nodeIds.size(); offset++) {
-            int index = (slice.index() * stride + column + offset) % nodeIds.size();
-            String candidate = nodeIds.get(isForwarding ? nodeIds.size() - 1 - index : (index + 1) % nodeIds.size());
+            String candidate = nodeIds.get((firstIndex + offset) % nodeIds.size());
             NodeInfo node = view.findNode(candidate);
             if (node != null
                     && node.state().isRunning()

@@ -21,8 +21,8 @@ public final class Dispatcher {
     public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
         EventLoop loop = environment.loop();
         reader = new QuorumReader(environment, view, rpc);
-        Delegator forwarder = new Delegator(environment, view, rpc, reader, true, fanOut.maxDirectNodeCount());
-        Delegator tree = new Delegator(environment, view, rpc, reader, false, fanOut.maxSingleLevelNodeCount());
+        Delegator forwarder = new Delegator(environment, view, rpc, reader, true, fanOut);
+        Delegator tree = new Delegator(environment, view, rpc, reader, false, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
         entryBatcher = new Batcher(environment, fanOut.maxDirectNodeCount(), forwarder::startBatch);
         forwardingService = new DelegateService(loop, view, new Batcher(environment, 0, tree::startBatch));

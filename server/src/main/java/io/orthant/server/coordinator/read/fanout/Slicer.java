@@ -6,80 +6,111 @@ import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.Route;
+import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits an interval into slices, each for one aggregator. Ranges with the same replicas fall into the same slice, so an
- * aggregator talks to few nodes. Nodes with the same routes compute the same slices, and their queries share batches;
+ * Splits an interval into slices and names their delegates: either the whole interval for a root, or the ranges of each
+ * cell for an aggregator in that cell. Nodes with the same routes compute the same slices, and their queries share batches;
  * nodes that disagree only batch less, because the slices of each tile the interval.
  */
 final class Slicer {
     /** The list of nodes and the routes change rarely, and a stale result is still correct. */
     private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    record Slice(int index, Scope scope) {}
+    /** Roots are among this many last nodes of a cell, which are in different zones. */
+    private static final int ROOT_POSITION_COUNT = 3;
 
-    /** {@code slices} is empty if the interval should be read directly. */
-    record Layout(IdInterval interval, List<Slice> slices, int sliceCount, List<String> nodeIds, long expiryNanos) {}
+    /** {@code delegateNodeIds} is in order of preference. */
+    record Slice(Scope scope, List<String> delegateNodeIds) {}
+
+    private record Layout(IdInterval interval, List<Slice> slices, long expiryNanos) {}
+
+    /** Nodes that are down keep their roles, so that a failure moves only their own slices. */
+    private record Roles(List<NodeInfo> nodes, NodeCells cells, List<String> rootNodeIds) {}
 
     private final EventLoop loop;
     private final ClusterView view;
-    private final int maxDirectNodeCount;
+    private final FanOut fanOut;
     private final boolean isSingleSlice;
     private @Nullable Layout cachedLayout;
+    private @Nullable Roles cachedRoles;
 
-    Slicer(EventLoop loop, ClusterView view, int maxDirectNodeCount, boolean isSingleSlice) {
+    Slicer(EventLoop loop, ClusterView view, FanOut fanOut, boolean isSingleSlice) {
         this.loop = loop;
         this.view = view;
-        this.maxDirectNodeCount = maxDirectNodeCount;
+        this.fanOut = fanOut;
         this.isSingleSlice = isSingleSlice;
     }
 
-    Layout getLayout(IdInterval interval) {
+    /** Returns no slices if {@code interval} should be read directly. */
+    List<Slice> getSlices(IdInterval interval) {
+        if (view.getNodes().size() <= fanOut.maxDirectNodeCount()) {
+            return List.of();
+        }
         Layout layout = cachedLayout;
         if (layout == null || !layout.interval().equals(interval) || loop.getNanoTime() - layout.expiryNanos() >= 0) {
-            layout = computeLayout(interval);
+            layout = new Layout(interval, computeSlices(interval), loop.getNanoTime() + CACHE_NANOS);
             cachedLayout = layout;
         }
-        return layout;
+        return layout.slices();
     }
 
-    private Layout computeLayout(IdInterval interval) {
+    private List<Slice> computeSlices(IdInterval interval) {
         List<Route> routes = view.getRoutes(interval);
-        // Nodes that are down stay in the list, so that a failure moves only their own slices.
-        List<String> nodeIds = view.getNodes().stream().map(NodeInfo::nodeId).toList();
-        int replicaNodeCount = Math.min(nodeIds.size(), 2 * routes.size());
-        int sliceCount = isSingleSlice ? 1 : (int) Math.ceil(Math.sqrt(replicaNodeCount));
-        List<Slice> slices = new ArrayList<>();
-        if (replicaNodeCount > maxDirectNodeCount) {
-            Map<Integer, List<IdInterval>> piecesByIndex = new TreeMap<>();
-            for (Route route : routes) {
-                piecesByIndex
-                        .computeIfAbsent(
-                                isSingleSlice ? 0 : Math.floorMod(hashReplicaSet(route), sliceCount),
-                                _ -> new ArrayList<>())
-                        .add(route.getInterval().intersect(interval));
-            }
-            piecesByIndex.forEach((index, pieces) -> slices.add(new Slice(index, Scope.ofPieces(pieces))));
+        if (2 * routes.size() <= fanOut.maxDirectNodeCount()) {
+            return List.of();
         }
-        return new Layout(interval, slices, sliceCount, nodeIds, loop.getNanoTime() + CACHE_NANOS);
+        Roles roles = getRoles();
+        if (isSingleSlice) {
+            return List.of(new Slice(Scope.of(interval), roles.rootNodeIds()));
+        }
+        Map<Integer, List<IdInterval>> piecesByCellIndex = new TreeMap<>();
+        for (Route route : routes) {
+            List<String> voterNodeIds = route.descriptor().configuration().getVoters().stream()
+                    .map(Member::nodeId)
+                    .toList();
+            piecesByCellIndex
+                    .computeIfAbsent(roles.cells().findHomeIndex(voterNodeIds), _ -> new ArrayList<>())
+                    .add(route.getInterval().intersect(interval));
+        }
+        List<Slice> slices = new ArrayList<>();
+        piecesByCellIndex.forEach((cellIndex, pieces) -> {
+            List<String> cell = roles.cells().getCells().get(cellIndex);
+            // The first node of the first cell usually runs the placement controller.
+            slices.add(new Slice(Scope.ofPieces(pieces), cell.subList(Math.min(1, cell.size() - 1), cell.size())));
+        });
+        return slices;
     }
 
-    /** A min-hash: replica sets that share nodes are likely to agree. */
-    private static int hashReplicaSet(Route route) {
-        long minimum = Long.MAX_VALUE;
-        for (Member member : route.descriptor().configuration().members()) {
-            if (member.isVoter()) {
-                minimum = Math.min(minimum, new SplittableRandom(member.nodeId().hashCode()).nextLong());
+    private Roles getRoles() {
+        List<NodeInfo> nodes = view.getNodes();
+        Roles roles = cachedRoles;
+        if (roles == null || !roles.nodes().equals(nodes)) {
+            NodeCells cells = new NodeCells(nodes, NodeInfo::nodeId, NodeInfo::zone, fanOut.minCellSize());
+            roles = new Roles(nodes, cells, listRoots(cells.getCells()));
+            cachedRoles = roles;
+        }
+        return roles;
+    }
+
+    /** Consecutive roots are in different cells and zones, and are not the first choices for aggregators. */
+    private static List<String> listRoots(List<List<String>> cells) {
+        Set<String> nodeIds = new LinkedHashSet<>();
+        for (int pass = 0; pass < ROOT_POSITION_COUNT; pass++) {
+            for (int cellIndex = 0; cellIndex < cells.size(); cellIndex++) {
+                List<String> cell = cells.get(cellIndex);
+                nodeIds.add(cell.reversed().get((cellIndex + pass) % Math.min(ROOT_POSITION_COUNT, cell.size())));
             }
         }
-        return (int) minimum;
+        return List.copyOf(nodeIds);
     }
 }
