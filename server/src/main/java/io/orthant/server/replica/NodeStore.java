@@ -1,6 +1,8 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.RaftNode;
+import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.NodeImage;
 import io.orthant.server.replica.LogRecords.PeerPositions;
 import io.orthant.server.replica.LogRecords.SkippedSplit;
@@ -121,7 +123,17 @@ final class NodeStore implements WriteAheadLog.Owner {
         tombstones.merge(rangeId, isDamaged ? replicaId - 1 : replicaId, Math::max);
     }
 
-    void addSkippedSplit(IdInterval interval, int replicaId) {
+    /** Notes the IDs that {@code replica} gives up without having applied the split that {@code newer} reflects. */
+    void recordSkippedSplit(Replica replica, RangeDescriptor newer) {
+        long lastId = replica.getDescriptor().interval().lastId();
+        RaftNode raft = replica.getRaft();
+        if (newer.interval().lastId() < lastId
+                && raft.getStateLossAt(replica.getAppliedIndex() + 1) == StateLoss.NONE) {
+            addSkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
+        }
+    }
+
+    private void addSkippedSplit(IdInterval interval, int replicaId) {
         if (!interval.isEmpty()) {
             skippedSplits.add(new SkippedSplit(interval, replicaId));
         }
@@ -145,6 +157,10 @@ final class NodeStore implements WriteAheadLog.Owner {
             }
         }
         return false;
+    }
+
+    boolean hasSkippedSplits() {
+        return !skippedSplits.isEmpty();
     }
 
     void clearSkippedSplits() {

@@ -23,7 +23,7 @@ final class RaftChannel {
 
     interface Listener {
         /** Called before any message of the frame that proved the rollback. */
-        void onRollback(String witnessNodeId);
+        void onRollback(String witnessNodeId, RollbackDetector.Evidence evidence);
 
         void onEnvelope(String senderNodeId, Envelope envelope);
     }
@@ -33,6 +33,8 @@ final class RaftChannel {
         long bootId;
         /** The peer has reported, during this boot, what it saw of earlier ones; until then it is told no position. */
         boolean isVerified;
+
+        boolean hasRecentFrame;
 
         List<Envelope> envelopes = new ArrayList<>();
         long queuedBytes;
@@ -63,13 +65,23 @@ final class RaftChannel {
         this.listener = listener;
     }
 
-    /** Returns whether the peer has reported what it saw of this node; if not, asks it. */
-    boolean verifyPeer(String nodeId) {
+    /** Returns whether the peer has reported what it saw of this node. */
+    boolean isVerified(String nodeId) {
+        return peers.computeIfAbsent(nodeId, Peer::new).isVerified;
+    }
+
+    /** Sends a frame at once. A peer that is not verified answers it. */
+    void sendPosition(String nodeId) {
+        sendFrame(peers.computeIfAbsent(nodeId, Peer::new));
+    }
+
+    /** Sends a frame unless the peer has been sent one since the last call. */
+    void reportPosition(String nodeId) {
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
-        if (!peer.isVerified) {
+        if (!peer.hasRecentFrame) {
             sendFrame(peer);
         }
-        return peer.isVerified;
+        peer.hasRecentFrame = false;
     }
 
     void send(String nodeId, Envelope envelope) {
@@ -115,8 +127,9 @@ final class RaftChannel {
 
     void handleFrame(String senderNodeId, RaftFrame frame) {
         Peer peer = peers.computeIfAbsent(senderNodeId, Peer::new);
-        if (rollbackDetector.detectRollback(frame.seenPosition())) {
-            listener.onRollback(senderNodeId);
+        RollbackDetector.Evidence evidence = rollbackDetector.detectRollback(frame.seenPosition());
+        if (evidence != null) {
+            listener.onRollback(senderNodeId, evidence);
         }
         peer.bootId = frame.bootId();
         peer.isVerified |= frame.echoedBootId() == bootId;
@@ -133,11 +146,12 @@ final class RaftChannel {
         RaftFrame frame = new RaftFrame(
                 bootId,
                 peer.bootId,
-                peer.isVerified ? rollbackDetector.getPosition() : 0,
+                peer.isVerified ? rollbackDetector.getReportablePosition() : 0,
                 rollbackDetector.getPeerPosition(peer.nodeId),
                 peer.envelopes);
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;
+        peer.hasRecentFrame = true;
         transport.send(peer.nodeId, Transport.Lane.REPLICATION, frame);
     }
 }

@@ -3,7 +3,6 @@ package io.orthant.server.replica;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.storage.CorruptSegmentException;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.HardState;
 import io.orthant.raft.Leader;
@@ -32,9 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +45,10 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaHost implements LocalReplicas {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
 
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final int TICKS_PER_SECOND = 20;
-    /** How long a starting node waits for peers that might know of a rollback; later evidence still counts. */
-    private static final int PEER_CHECK_TICKS = 30;
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final int TICKS_PER_SECOND = 20;
     /** Far above the fsync of a busy disk, and within the 2 s for which writes may stall. */
     private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Covers the transfer of a large node's ranges. A later loss is another accident, which nobody has accepted. */
-    private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * TICKS_PER_SECOND;
 
     private final Environment environment;
     private final Transport transport;
@@ -66,12 +58,14 @@ public final class ReplicaHost implements LocalReplicas {
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
+    private final LostRangeReporter lostRangeReporter;
     private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
     private final List<Runnable> startTasks = new ArrayList<>();
     private List<Replica> flushQueue = new ArrayList<>();
     private @Nullable NodeStore store;
     private @Nullable RaftChannel channel;
+    private @Nullable RecoveryController recovery;
     private @Nullable ReplicaMetrics metrics;
     private boolean isStarted;
     private long tickCount;
@@ -86,6 +80,7 @@ public final class ReplicaHost implements LocalReplicas {
         snapshotSender = new SnapshotSender(environment, transport, checkpointer);
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
+        lostRangeReporter = new LostRangeReporter(environment.nodeId());
     }
 
     /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
@@ -164,7 +159,7 @@ public final class ReplicaHost implements LocalReplicas {
                 && descriptor.configuration().hasRemoved(replica.getRaft().getReplicaId())
                 && !replica.hasUnfinishedSplit()) {
             LOGGER.debug("Deleting the removed replica of range {}", descriptor.interval());
-            recordSkippedSplit(replica, descriptor);
+            getStore().recordSkippedSplit(replica, descriptor);
             deleteReplica(replica, false);
         }
     }
@@ -230,64 +225,6 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    /** Returns whether {@code offer} is addressed to this node, brings it forward, and overlaps no other replica. */
-    boolean needsSnapshot(SnapshotOffer offer) {
-        RangeImage image = offer.image();
-        RangeDescriptor descriptor = image.descriptor();
-        removeIfObsolete(descriptor);
-        Replica replica = replicas.get(descriptor.getRangeId());
-        boolean hasOverlap = replicas.values().stream()
-                .anyMatch(other -> other.getRangeId() != descriptor.getRangeId()
-                        && other.getDescriptor().interval().overlaps(descriptor.interval()));
-        if (hasOverlap || getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
-            return false;
-        }
-        if (replica == null) {
-            return true;
-        }
-        replica.scheduleFlush();
-        return replica.getRaft().getReplicaId() == offer.recipientId()
-                && replica.getPersistence().isDurable()
-                && !replica.hasUnfinishedSplit()
-                && replica.getRaft().offerSnapshot(offer.senderTerm(), image.index(), image.term());
-    }
-
-    /** Tells {@code callback} whether the files of {@code state} are in use now. */
-    void installSnapshot(SnapshotOffer offer, RangeState state, Consumer<Boolean> callback) {
-        RangeDescriptor descriptor = offer.image().descriptor();
-        List<SegmentFile> files = state.getStore().getFiles();
-        RangeImage image = offer.image().withFiles(files);
-        Replica existing = replicas.get(descriptor.getRangeId());
-        if (existing == null) {
-            boolean isNeeded = needsSnapshot(offer);
-            if (isNeeded) {
-                // Unless the opposite is proved, a replica with this ID may have been on a disk that is gone.
-                boolean isNew = getStore().takeSkippedSplit(descriptor, offer.recipientId());
-                createReplica(
-                                offer.recipientId(),
-                                state,
-                                offer.senderTerm(),
-                                isNew ? StateLoss.NONE : StateLoss.CERTAIN)
-                        .getPersistence()
-                        .writeImage(image, files);
-                getStore().writeNodeImage(() -> {});
-            }
-            callback.accept(isNeeded);
-            return;
-        }
-        existing.getApplier().runExclusively(_ -> {
-            boolean isNeeded = needsSnapshot(offer) && !existing.isClosed();
-            if (isNeeded) {
-                recordSkippedSplit(existing, descriptor);
-                existing.getRaft().restoreSnapshot(image.index(), image.term(), descriptor.configuration());
-                existing.getApplier().replaceState(state);
-                existing.getPersistence().writeImage(image, files);
-                getStore().writeNodeImage(() -> {});
-            }
-            callback.accept(isNeeded);
-        });
-    }
-
     void discardReplicasUsing(CorruptSegmentException corruption) {
         for (Replica replica : List.copyOf(replicas.values())) {
             if (replica.getPersistence().getFiles().stream()
@@ -333,8 +270,7 @@ public final class ReplicaHost implements LocalReplicas {
             }
         }
         if (stored.log().isCopy()) {
-            LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
-            beginRecovery(StateLoss.SUSPECTED);
+            RecoveryController.recoverFromCopy(opened, replicas.values());
         }
         for (StoredReplica storedReplica : stored.replicas()) {
             Replica replica = replicas.get(storedReplica.image.descriptor().getRangeId());
@@ -350,14 +286,8 @@ public final class ReplicaHost implements LocalReplicas {
     private void openChannel() {
         RaftChannel.Listener listener = new RaftChannel.Listener() {
             @Override
-            public void onRollback(String witnessNodeId) {
-                LOGGER.warn("Node {} has seen a later state of this disk; catching up first", witnessNodeId);
-                beginRecovery(StateLoss.CERTAIN);
-                replicas.values().stream()
-                        .map(Replica::getPersistence)
-                        .filter(persistence -> persistence.getImage() != null)
-                        .forEach(ReplicaPersistence::writeChanges);
-                getStore().writeNodeImage(() -> {});
+            public void onRollback(String witnessNodeId, RollbackDetector.Evidence evidence) {
+                getRecovery().handleEvidence(witnessNodeId, evidence);
             }
 
             @Override
@@ -368,27 +298,12 @@ public final class ReplicaHost implements LocalReplicas {
             }
         };
         channel = new RaftChannel(environment, transport, getStore().getRollbackDetector(), listener);
-        checkPeers(0);
+        recovery = new RecoveryController(this, replicas.values(), acceptsDataLoss);
+        recovery.awaitPeers(this::startReplicas);
     }
 
-    private void checkPeers(int attempt) {
-        Set<String> peerNodeIds = new TreeSet<>();
-        for (Replica replica : replicas.values()) {
-            replica.getRaft()
-                    .getLog()
-                    .getLatestConfiguration()
-                    .members()
-                    .forEach(member -> peerNodeIds.add(member.nodeId()));
-        }
-        peerNodeIds.remove(environment.nodeId());
-        peerNodeIds.removeIf(getChannel()::verifyPeer);
-        // Two followers never exchange a frame otherwise, so evidence could arrive at any later, worse moment.
-        if (!peerNodeIds.isEmpty()) {
-            environment.loop().schedule(TICK_NANOS, () -> checkPeers(Math.min(attempt + 1, PEER_CHECK_TICKS)));
-        }
-        if (!isStarted && (peerNodeIds.isEmpty() || attempt == PEER_CHECK_TICKS)) {
-            startReplicas();
-        }
+    private RecoveryController getRecovery() {
+        return Objects.requireNonNull(recovery);
     }
 
     private void startReplicas() {
@@ -403,28 +318,20 @@ public final class ReplicaHost implements LocalReplicas {
         environment.loop().execute(this::flush);
         environment.loop().repeat(TICK_NANOS, this::tick);
         integrityChecker.start();
+        lostRangeReporter.start(environment.loop());
         startTasks.forEach(Runnable::run);
-    }
-
-    private void beginRecovery(StateLoss evidence) {
-        getStore().clearSkippedSplits();
-        for (Replica replica : replicas.values()) {
-            replica.getRaft().beginRecovery(evidence);
-            replica.scheduleFlush();
-        }
     }
 
     private void tick() {
         boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
+        getRecovery().tick();
         for (Replica replica : replicas.values()) {
-            if (acceptsDataLoss && tickCount < DATA_LOSS_TICKS) {
-                replica.getRaft().acceptStateLoss();
-            }
             replica.tick(isDiskStalled);
         }
         snapshotSender.tick(replicas.values());
         checkpointer.startCheckpoints();
         if (tickCount++ % TICKS_PER_SECOND == 0) {
+            getRecovery().reportPosition();
             getStore().writePeerPositions();
             memory.checkFreeDiskSpace(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
@@ -442,6 +349,7 @@ public final class ReplicaHost implements LocalReplicas {
         long rangeId = envelope.rangeId();
         Replica replica = replicas.get(rangeId);
         if (replica != null && replica.getRaft().getReplicaId() == envelope.recipientId()) {
+            lostRangeReporter.observeMessage(replica, senderNodeId, envelope.message());
             replica.handleEnvelope(senderNodeId, envelope);
             return;
         }
@@ -476,29 +384,20 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    private Replica createReplica(int replicaId, RangeState state, long term, StateLoss stateLoss) {
+    Replica createReplica(int replicaId, RangeState state, long term, StateLoss stateLoss) {
         RangeImage image = state.createImage();
         RaftLog log =
                 new RaftLog(image.index(), image.term(), image.descriptor().configuration());
         Replica replica =
                 new Replica(this, replicaId, state, log, HardState.createInitial(term, image.index(), stateLoss));
         replicas.put(replica.getRangeId(), replica);
+        getRecovery().addReplica(replica);
         environment.loop().execute(() -> {
             if (!replica.isClosed()) {
                 announceChange(replica);
             }
         });
         return replica;
-    }
-
-    /** Notes the IDs that {@code replica} gives up without having applied the split that {@code newer} reflects. */
-    private void recordSkippedSplit(Replica replica, RangeDescriptor newer) {
-        long lastId = replica.getDescriptor().interval().lastId();
-        RaftNode raft = replica.getRaft();
-        if (newer.interval().lastId() < lastId
-                && raft.getStateLossAt(replica.getAppliedIndex() + 1) == StateLoss.NONE) {
-            getStore().addSkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
-        }
     }
 
     private void deleteReplica(Replica replica, boolean isDamaged) {

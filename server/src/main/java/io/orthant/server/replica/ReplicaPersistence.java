@@ -75,8 +75,9 @@ final class ReplicaPersistence {
         return !rightHalves.isEmpty();
     }
 
+    /** Does nothing before the first image, which includes all changes until then. */
     void writeChanges() {
-        LogWrite write = raft.beginWrite();
+        LogWrite write = image == null ? null : raft.beginWrite();
         if (write != null) {
             store.append(new ReplicaWrite(rangeId, write), this::finishWrite);
         }

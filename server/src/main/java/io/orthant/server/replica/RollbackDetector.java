@@ -17,11 +17,21 @@ final class RollbackDetector {
     /** A peer that was unreachable for more boots than this cannot supply evidence. */
     private static final int MAX_GAP_COUNT = 16;
 
+    /** More batches than any lost history has, so that the evidence of further peers falls into one gap. */
+    private static final long SKIPPED_POSITION_COUNT = 1L << 32;
+
+    enum Evidence {
+        /** The lost history ended before some boot of this node. */
+        IN_GAP,
+        AHEAD_OF_LOG
+    }
+
     private final List<PositionGap> gaps;
     private final Map<String, Long> peerPositions;
     private Map<String, Long> changedPeerPositions = new TreeMap<>();
     private long offset;
     private long durableSequence;
+    private int volatileEvidenceCount;
 
     /** Microseconds grow faster than batches are written; a wrong clock only weakens late evidence. */
     RollbackDetector(LogRecords.@Nullable NodeImage image, long sequence, long wallClockMillis) {
@@ -32,10 +42,7 @@ final class RollbackDetector {
         long bootPosition = Math.max(recoveredPosition + 1, TimeUnit.MILLISECONDS.toMicros(wallClockMillis));
         offset = bootPosition - sequence;
         if (image != null) {
-            gaps.add(new PositionGap(recoveredPosition, bootPosition + 1));
-        }
-        if (gaps.size() > MAX_GAP_COUNT) {
-            gaps.removeFirst();
+            addGap(recoveredPosition, bootPosition + 1);
         }
     }
 
@@ -51,8 +58,22 @@ final class RollbackDetector {
         return new TreeMap<>(peerPositions);
     }
 
-    long getPosition() {
-        return offset + durableSequence;
+    boolean hasGaps() {
+        return !gaps.isEmpty();
+    }
+
+    /** Ignores all future evidence of rollbacks before this boot. */
+    void clearGaps() {
+        gaps.clear();
+    }
+
+    /** Returns 0 until the response to evidence is durable, since a new position makes the peer forget its evidence. */
+    long getReportablePosition() {
+        return volatileEvidenceCount > 0 ? 0 : getPosition();
+    }
+
+    void markEvidenceDurable() {
+        volatileEvidenceCount--;
     }
 
     void setDurableSequence(long sequence) {
@@ -80,12 +101,28 @@ final class RollbackDetector {
         return changed;
     }
 
-    /** Returns whether {@code seenPosition} proves a rollback that has not been reported yet. */
-    boolean detectRollback(long seenPosition) {
-        if (seenPosition > getPosition()) {
-            offset = seenPosition - durableSequence;
-            return true;
+    /** Returns null unless {@code seenPosition} proves a new rollback; the caller then calls {@link #markEvidenceDurable}. */
+    @Nullable
+    Evidence detectRollback(long seenPosition) {
+        boolean isAhead = seenPosition > getPosition();
+        if (isAhead) {
+            addGap(getPosition(), seenPosition + SKIPPED_POSITION_COUNT);
+            offset = seenPosition + SKIPPED_POSITION_COUNT - durableSequence;
+        } else if (!gaps.removeIf(gap -> gap.afterPosition() < seenPosition && seenPosition < gap.beforePosition())) {
+            return null;
         }
-        return gaps.removeIf(gap -> gap.afterPosition() < seenPosition && seenPosition < gap.beforePosition());
+        volatileEvidenceCount++;
+        return isAhead ? Evidence.AHEAD_OF_LOG : Evidence.IN_GAP;
+    }
+
+    private long getPosition() {
+        return offset + durableSequence;
+    }
+
+    private void addGap(long afterPosition, long beforePosition) {
+        gaps.add(new PositionGap(afterPosition, beforePosition));
+        if (gaps.size() > MAX_GAP_COUNT) {
+            gaps.removeFirst();
+        }
     }
 }

@@ -35,19 +35,23 @@ final class SnapshotReceiver {
     private static final int MAX_RETRY_COUNT = 6;
 
     private final ReplicaHost host;
+    private final SnapshotInstaller installer;
     private final Environment environment;
     private final Map<Long, Transfer> transfers = new TreeMap<>();
     private long nextRequestNanos;
 
     SnapshotReceiver(ReplicaHost host, Environment environment) {
         this.host = host;
+        installer = new SnapshotInstaller(host);
         this.environment = environment;
         nextRequestNanos = environment.loop().getNanoTime();
     }
 
     void handleOffer(String senderNodeId, SnapshotOffer offer) {
         long rangeId = offer.image().descriptor().getRangeId();
-        if (!transfers.containsKey(rangeId) && transfers.size() < MAX_TRANSFER_COUNT && host.needsSnapshot(offer)) {
+        if (!transfers.containsKey(rangeId)
+                && transfers.size() < MAX_TRANSFER_COUNT
+                && installer.needsSnapshot(offer)) {
             Transfer transfer = new Transfer(senderNodeId, offer);
             transfers.put(rangeId, transfer);
             transfer.advance();
@@ -92,7 +96,7 @@ final class SnapshotReceiver {
 
         void advance() {
             if (state != null) {
-                host.installSnapshot(offer, state, this::finish);
+                installer.installSnapshot(offer, state, this::finish);
             } else if (files.size() == localNames.size()) {
                 runOnWorker(() -> state = RangeState.open(offer.image(), files));
             } else {

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -14,6 +15,8 @@ import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Drives replicas directly, without coordinators or placement. */
 class ReplicaHostTest {
@@ -135,6 +140,74 @@ class ReplicaHostTest {
 
         startNode("n3");
         awaitCount(0, 20, "n1", "n2", "n3");
+    }
+
+    @Test
+    void otherFollowerRevealsAnOldDiskWhileTheLeaderIsDown() {
+        SimulatedDisk.Image oldDisk = machines.get("n2").getDisk().copyImage();
+        addUsers(0, 20);
+        simulation.runFor(Duration.ofSeconds(3));
+        // Only n1 and n2 get the last write.
+        simulation.getNetwork().cutLink("n1", "n3");
+        assertThat(addUser(0, 20)).isEqualTo(Outcome.DONE);
+        stopNode("n1");
+        restoreNode("n2", oldDisk, true);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
+        simulation.getNetwork().healLinks();
+        startNode("n1");
+        awaitCount(0, 21, "n1", "n2", "n3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void lateEvidenceSparesACurrentReplica(boolean keepsFileIdentity, boolean restartsAgain) {
+        simulation.runFor(Duration.ofSeconds(3));
+        SimulatedDisk.Image oldDisk = machines.get("n2").getDisk().copyImage();
+        // Only n4, which shares no range with n2, hears of the history that is then lost.
+        for (String nodeId : List.of("n1", "n3")) {
+            simulation.getNetwork().cutLink("n2", nodeId);
+        }
+        restartNode("n2");
+        simulation.runFor(Duration.ofSeconds(3));
+        exchangePositions("n2", "n4");
+        restoreNode("n2", oldDisk, keepsFileIdentity);
+        simulation.getNetwork().healLinks();
+        addUsers(0, 10);
+        awaitCount(0, 10, "n1", "n2", "n3");
+        simulation.runFor(Duration.ofSeconds(1));
+
+        stopNode("n3");
+        if (restartsAgain) {
+            restartNode("n2");
+            simulation.runFor(Duration.ofSeconds(3));
+        }
+        exchangePositions("n2", "n4");
+        assertThat(hosts.get("n2").findReplica(0).getStatus().isRecovering()).isFalse();
+        assertThat(addUser(0, 10)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void logsWhyARangeWithTwoErasedReplicasStaysUnavailable() {
+        addUsers(0, 10);
+        List.of("n2", "n3").forEach(this::stopNode);
+        for (String nodeId : List.of("n2", "n3")) {
+            machines.get(nodeId).getDisk().deleteAllFiles();
+            startNode(nodeId);
+        }
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            simulation.runFor(Duration.ofSeconds(30));
+        } finally {
+            System.setErr(standardError);
+        }
+        assertThat(log.toString(UTF_8).lines())
+                .filteredOn(line -> line.contains("lost their data (on nodes [n2, n3])"))
+                .as("one line from each node")
+                .hasSize(3)
+                .allMatch(line -> line.contains("--accept-data-loss"));
     }
 
     @Test
@@ -264,6 +337,25 @@ class ReplicaHostTest {
     private void stopNode(String nodeId) {
         machines.get(nodeId).cutPower();
         hosts.remove(nodeId);
+    }
+
+    private void restartNode(String nodeId) {
+        stopNode(nodeId);
+        startNode(nodeId);
+    }
+
+    private void restoreNode(String nodeId, SimulatedDisk.Image image, boolean keepsFileIdentity) {
+        stopNode(nodeId);
+        machines.get(nodeId).getDisk().restoreImage(image, keepsFileIdentity);
+        startNode(nodeId);
+    }
+
+    /** The first frame starts the handshake, and the second carries the position. */
+    private void exchangePositions(String senderNodeId, String receiverNodeId) {
+        for (int frameIndex = 0; frameIndex < 2; frameIndex++) {
+            hosts.get(senderNodeId).getChannel().sendPosition(receiverNodeId);
+            simulation.runFor(Duration.ofMillis(100));
+        }
     }
 
     private Outcome callLeader(long rangeId, BiConsumer<LocalReplica, Consumer<Outcome>> call) {

@@ -71,6 +71,22 @@ class WriteCoordinatorTest {
         assertThat(range.proposalCount).isEqualTo(1);
     }
 
+    @Test
+    void findsALeaderWhoseTermIsBelowOneThatVanishedWithADisk() {
+        startCluster(1, false);
+        FakeRange range = cluster.getRange(TARGET_ID);
+        range.leaderNodeId = null;
+        range.term = 9;
+        simulation.schedule(300_000_000, () -> {
+            range.leaderNodeId = "n5";
+            range.term = 5;
+        });
+
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+
+        assertThat(cluster.addCounts).isEqualTo(Map.of(TARGET_ID, 1));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void writesThroughAFollowerWhenOnlyTheLinkToTheLeaderIsCut(boolean usesRelays) {

@@ -1,0 +1,167 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Member;
+import io.orthant.raft.RaftNode;
+import io.orthant.raft.StateLoss;
+import io.orthant.server.replica.RollbackDetector.Evidence;
+import io.orthant.server.runtime.EventLoop;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which replicas of a node must recover from a rollback of its disk (I6). Evidence can arrive long after the boot
+ * that it concerns, so it spares the replicas that are <em>confirmed</em>: those that have finished a recovery since, and
+ * those that follow a leader and whose other members all had no evidence (journal/lost-state.md).
+ */
+final class RecoveryController {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryController.class);
+
+    /** How long a starting node waits for peers that might know of a rollback; later evidence still counts. */
+    private static final int PEER_CHECK_TICKS = 30;
+
+    /** Covers the transfer of a large node's ranges. A later loss is another accident, which nobody has accepted. */
+    private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * ReplicaHost.TICKS_PER_SECOND;
+
+    private final EventLoop loop;
+    private final String nodeId;
+    private final NodeStore store;
+    private final RaftChannel channel;
+    private final Collection<Replica> replicas;
+
+    /** The value tells whether the replica has been recovering during this boot. */
+    private final Map<Replica, Boolean> unconfirmedReplicas = new LinkedHashMap<>();
+
+    private long remainingDataLossTicks;
+    private boolean areAllPeersVerified;
+
+    /** @param replicas a live view */
+    RecoveryController(ReplicaHost host, Collection<Replica> replicas, boolean acceptsDataLoss) {
+        this.replicas = replicas;
+        loop = host.getEnvironment().loop();
+        nodeId = host.getEnvironment().nodeId();
+        store = host.getStore();
+        channel = host.getChannel();
+        remainingDataLossTicks = acceptsDataLoss ? DATA_LOSS_TICKS : 0;
+        replicas.forEach(this::addReplica);
+    }
+
+    /** Must precede the first images of this boot, which make the recovery durable. */
+    static void recoverFromCopy(NodeStore store, Collection<Replica> replicas) {
+        LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
+        beginRecovery(store, replicas, StateLoss.SUSPECTED);
+    }
+
+    /** Runs {@code callback} once all peers have reported what they saw of this disk, or the wait for them is over. */
+    void awaitPeers(Runnable callback) {
+        awaitPeers(PEER_CHECK_TICKS, callback);
+    }
+
+    void addReplica(Replica replica) {
+        if (store.getRollbackDetector().hasGaps()) {
+            unconfirmedReplicas.put(replica, replica.getRaft().isRecovering());
+        }
+    }
+
+    void handleEvidence(String witnessNodeId, Evidence evidence) {
+        confirmReplicas();
+        // A position ahead of the log may also come from a restore of this very process, with its memory.
+        List<Replica> affected =
+                List.copyOf(evidence == Evidence.AHEAD_OF_LOG ? replicas : unconfirmedReplicas.keySet());
+        LOGGER.warn(
+                "Node {} has seen a later state of this disk; {} of {} replicas catch up first",
+                witnessNodeId,
+                affected.size(),
+                replicas.size());
+        beginRecovery(store, affected, StateLoss.CERTAIN);
+        for (Replica replica : affected) {
+            unconfirmedReplicas.put(replica, true);
+            replica.getPersistence().writeChanges();
+        }
+        store.writeNodeImage(store.getRollbackDetector()::markEvidenceDurable);
+    }
+
+    void tick() {
+        if (remainingDataLossTicks > 0) {
+            remainingDataLossTicks--;
+            replicas.forEach(replica -> replica.getRaft().acceptStateLoss());
+        }
+        if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {
+            verifyPeers();
+            confirmReplicas();
+        }
+        // The proof that a split was skipped may itself stem from a rolled-back parent.
+        if (unconfirmedReplicas.isEmpty()
+                && !store.hasSkippedSplits()
+                && store.getRollbackDetector().hasGaps()) {
+            store.getRollbackDetector().clearGaps();
+            store.writeNodeImage(() -> {});
+        }
+    }
+
+    /** Two followers exchange no Raft messages, so without this a range's leader would be its only witness. */
+    void reportPosition() {
+        listPeers().forEach(channel::reportPosition);
+    }
+
+    private static void beginRecovery(NodeStore store, Collection<Replica> affected, StateLoss evidence) {
+        store.clearSkippedSplits();
+        for (Replica replica : affected) {
+            replica.getRaft().beginRecovery(evidence);
+            replica.scheduleFlush();
+        }
+    }
+
+    private void awaitPeers(int remainingTicks, Runnable callback) {
+        verifyPeers();
+        if (areAllPeersVerified || remainingTicks == 0) {
+            callback.run();
+        } else {
+            loop.schedule(ReplicaHost.TICK_NANOS, () -> awaitPeers(remainingTicks - 1, callback));
+        }
+    }
+
+    private void verifyPeers() {
+        Set<String> peerNodeIds = listPeers();
+        peerNodeIds.removeIf(channel::isVerified);
+        peerNodeIds.forEach(channel::sendPosition);
+        areAllPeersVerified = peerNodeIds.isEmpty();
+    }
+
+    private void confirmReplicas() {
+        unconfirmedReplicas.entrySet().removeIf(entry -> {
+            Replica replica = entry.getKey();
+            return replica.isClosed()
+                    || (!replica.getRaft().isRecovering() && (entry.getValue() || isCurrentAndVerified(replica)));
+        });
+    }
+
+    /** Only a replica that has applied an entry of its leader's term knows the members that it may have made promises to. */
+    private boolean isCurrentAndVerified(Replica replica) {
+        RaftNode raft = replica.getRaft();
+        return raft.getLeaderId() != 0
+                && raft.getLog().getTerm(replica.getAppliedIndex()) == raft.getTerm()
+                && listMembers(replica).stream()
+                        .map(Member::nodeId)
+                        .allMatch(memberNodeId -> memberNodeId.equals(nodeId) || channel.isVerified(memberNodeId));
+    }
+
+    private Set<String> listPeers() {
+        Set<String> peerNodeIds = new TreeSet<>();
+        for (Replica replica : replicas) {
+            listMembers(replica).forEach(member -> peerNodeIds.add(member.nodeId()));
+        }
+        peerNodeIds.remove(nodeId);
+        return peerNodeIds;
+    }
+
+    private static List<Member> listMembers(Replica replica) {
+        return replica.getRaft().getLog().getLatestConfiguration().members();
+    }
+}

@@ -1,0 +1,74 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.raft.StateLoss;
+import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Decides whether a node needs a snapshot, and creates or replaces a replica with one that has been received. */
+final class SnapshotInstaller {
+    private final ReplicaHost host;
+
+    SnapshotInstaller(ReplicaHost host) {
+        this.host = host;
+    }
+
+    /** Returns whether {@code offer} is addressed to this node, brings it forward, and overlaps no other replica. */
+    boolean needsSnapshot(SnapshotOffer offer) {
+        RangeImage image = offer.image();
+        RangeDescriptor descriptor = image.descriptor();
+        host.removeIfObsolete(descriptor);
+        Replica replica = host.findReplica(descriptor.getRangeId());
+        boolean hasOverlap = host.getReplicas().stream()
+                .anyMatch(other -> other.getRangeId() != descriptor.getRangeId()
+                        && other.getDescriptor().interval().overlaps(descriptor.interval()));
+        if (hasOverlap || host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
+            return false;
+        }
+        if (replica == null) {
+            return true;
+        }
+        replica.scheduleFlush();
+        return replica.getRaft().getReplicaId() == offer.recipientId()
+                && replica.getPersistence().isDurable()
+                && !replica.hasUnfinishedSplit()
+                && replica.getRaft().offerSnapshot(offer.senderTerm(), image.index(), image.term());
+    }
+
+    /** Tells {@code callback} whether the files of {@code state} are in use now. */
+    void installSnapshot(SnapshotOffer offer, RangeState state, Consumer<Boolean> callback) {
+        RangeDescriptor descriptor = offer.image().descriptor();
+        List<SegmentFile> files = state.getStore().getFiles();
+        RangeImage image = offer.image().withFiles(files);
+        Replica existing = host.findReplica(descriptor.getRangeId());
+        if (existing == null) {
+            boolean isNeeded = needsSnapshot(offer);
+            if (isNeeded) {
+                // Unless the opposite is proved, a replica with this ID may have been on a disk that is gone.
+                boolean isNew = host.getStore().takeSkippedSplit(descriptor, offer.recipientId());
+                host.createReplica(
+                                offer.recipientId(),
+                                state,
+                                offer.senderTerm(),
+                                isNew ? StateLoss.NONE : StateLoss.CERTAIN)
+                        .getPersistence()
+                        .writeImage(image, files);
+                host.getStore().writeNodeImage(() -> {});
+            }
+            callback.accept(isNeeded);
+            return;
+        }
+        existing.getApplier().runExclusively(_ -> {
+            boolean isNeeded = needsSnapshot(offer) && !existing.isClosed();
+            if (isNeeded) {
+                host.getStore().recordSkippedSplit(existing, descriptor);
+                existing.getRaft().restoreSnapshot(image.index(), image.term(), descriptor.configuration());
+                existing.getApplier().replaceState(state);
+                existing.getPersistence().writeImage(image, files);
+                host.getStore().writeNodeImage(() -> {});
+            }
+            callback.accept(isNeeded);
+        });
+    }
+}
