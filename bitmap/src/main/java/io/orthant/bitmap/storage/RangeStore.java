@@ -5,7 +5,6 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,18 +25,22 @@ public final class RangeStore {
     private static final long MIN_COMPACTION_BYTES = 64 << 10;
 
     private List<SegmentFile> files;
-    /** Its layers are the files, the delta of the running checkpoint if there is one, and the delta that takes changes. */
+    /** Its layers are the files, any deltas from a split or of the running checkpoint, and the delta that takes changes. */
     private RangeVersion version;
 
     private @Nullable Checkpoint runningCheckpoint;
     /** The fraction of a file from before a split that belongs to this range. */
     private double sharedFileShare;
+    /** The estimated bytes of heap deltas that belong to the other half of a split. */
+    private long foreignDeltaBytes;
+    /** The part of {@link #foreignDeltaBytes} that the running checkpoint releases. */
+    private long frozenForeignBytes;
     /** The bytes of delta files since the last compaction, or since the store was opened. */
     private long writtenDeltaBytes;
 
-    private RangeStore(IdInterval interval, List<SegmentFile> files, Delta delta) {
+    private RangeStore(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {
         this.files = List.copyOf(files);
-        version = createVersion(interval, this.files, List.of(delta));
+        version = createVersion(interval, this.files, deltas);
         sharedFileShare = computeSharedFileShare(interval, this.files);
     }
 
@@ -54,7 +57,7 @@ public final class RangeStore {
         if (files.size() > TagCursor.MAX_LAYERS - 2) {
             throw new IllegalArgumentException("too many segment files: " + files.size());
         }
-        return new RangeStore(interval, files, new Delta(0));
+        return new RangeStore(interval, files, List.of(new Delta(0)));
     }
 
     /** Applies a batch whose IDs lie inside the range. If this throws, the store must be discarded. */
@@ -80,8 +83,8 @@ public final class RangeStore {
     }
 
     /**
-     * Shrinks this range to the IDs below {@code atId} and returns a store for the others. Both share the files and know
-     * all tags. A running checkpoint stays with this store, and its file also covers the other half.
+     * Shrinks this range to the IDs below {@code atId} and returns a store for the others. Both share the files and the
+     * heap deltas until their next checkpoint, so nothing is copied, and know all tags. A running checkpoint stays with this store, and its file also covers the other half.
      */
     public RangeStore splitOff(long atId) {
         IdInterval interval = version.getInterval();
@@ -90,10 +93,21 @@ public final class RangeStore {
         }
         IdInterval left = new IdInterval(interval.firstId(), atId - 1);
         IdInterval right = new IdInterval(atId, interval.lastId());
-        RangeStore other = new RangeStore(right, files, mergeDeltas(right, List.of(new Delta(0)), listDeltas()));
-        List<Delta> deltas = new ArrayList<>(listDeltas());
-        Delta whole = deltas.set(deltas.size() - 1, new Delta(deltas.getLast().getStartPosition()));
-        deltas.set(deltas.size() - 1, mergeDeltas(left, deltas, List.of(whole)));
+        if (version.layers.length > TagCursor.MAX_LAYERS - 2) {
+            throw new IllegalStateException(
+                    interval + " needs a checkpoint: it has " + version.layers.length + " layers");
+        }
+        List<Delta> deltas = listDeltas();
+        RangeStore other = new RangeStore(right, files, addEmptyDelta(deltas));
+        long userCount = Math.max(1, countKnownUsers(version));
+        double rightShare = (double) countKnownUsers(other.version) / (double) userCount;
+        long rightBytes = (long) (rightShare * (double) (getDeltaBytes() - foreignDeltaBytes));
+        other.foreignDeltaBytes = getDeltaBytes() - rightBytes;
+        foreignDeltaBytes += rightBytes;
+        if (runningCheckpoint != null) {
+            long frozenBytes = getDeltaBytes() - deltas.getLast().getByteCount();
+            frozenForeignBytes += (long) (rightShare * (double) (frozenBytes - frozenForeignBytes));
+        }
         version = createVersion(left, files, deltas);
         sharedFileShare = computeSharedFileShare(left, files);
         return other;
@@ -115,7 +129,7 @@ public final class RangeStore {
 
     /** Returns an estimate of the bytes inside the range's bounds, in files and on the heap. */
     public long getStoredBytes() {
-        double byteCount = (double) getDeltaBytes();
+        double byteCount = (double) Math.max(0, getDeltaBytes() - foreignDeltaBytes);
         for (SegmentFile file : files) {
             byteCount += (double) file.getByteCount() * (file.exceeds(version.getInterval()) ? sharedFileShare : 1);
         }
@@ -142,8 +156,8 @@ public final class RangeStore {
                 || exceedsBaseFile(writtenDeltaBytes, 1)
                 || exceedsBaseFile(getDeltaFileBytes() + getDeltaBytes(), MAX_DELTA_RATIO);
         runningCheckpoint = new Checkpoint(version, isCompaction ? List.of() : List.of(files.getFirst()));
-        Delta frozen = version.getTopDelta();
-        replaceLayers(List.of(frozen, new Delta(frozen.getPosition())));
+        frozenForeignBytes = foreignDeltaBytes;
+        replaceLayers(addEmptyDelta(listDeltas()));
         return runningCheckpoint;
     }
 
@@ -154,6 +168,7 @@ public final class RangeStore {
         files = Stream.concat(checkpoint.getRetainedFiles().stream(), Stream.of(file))
                 .toList();
         replaceLayers(List.of(delta));
+        foreignDeltaBytes -= frozenForeignBytes;
         sharedFileShare = computeSharedFileShare(version.getInterval(), files);
         writtenDeltaBytes = checkpoint.isCompaction() ? 0 : writtenDeltaBytes + file.getByteCount();
     }
@@ -162,8 +177,11 @@ public final class RangeStore {
     public void abortCheckpoint(Checkpoint checkpoint) {
         endCheckpoint(checkpoint);
         List<Delta> deltas = listDeltas();
-        Delta merged = mergeDeltas(version.getInterval(), deltas.subList(0, 1), deltas.subList(1, 2));
-        version = createVersion(version.getInterval(), files, List.of(merged));
+        RangeVersion frozen = createVersion(version.getInterval(), files, deltas.subList(0, deltas.size() - 1));
+        try (DeltaWriter writer = new DeltaWriter(frozen)) {
+            writer.absorb(deltas.getLast());
+            version = writer.finish();
+        }
     }
 
     /** Keeps the cached tags, since neither the content nor the position changes. */
@@ -184,12 +202,10 @@ public final class RangeStore {
                 .toList();
     }
 
-    /** Applies the changes of {@code sources} inside {@code interval} to the last of {@code targets}, and returns it. */
-    private Delta mergeDeltas(IdInterval interval, List<Delta> targets, List<Delta> sources) {
-        try (DeltaWriter writer = new DeltaWriter(createVersion(interval, files, targets))) {
-            sources.forEach(writer::absorb);
-            return (Delta) writer.finish().layers[files.size() + targets.size() - 1];
-        }
+    private static List<Delta> addEmptyDelta(List<Delta> deltas) {
+        return Stream.concat(
+                        deltas.stream(), Stream.of(new Delta(deltas.getLast().getPosition())))
+                .toList();
     }
 
     private long getDeltaFileBytes() {
@@ -205,17 +221,16 @@ public final class RangeStore {
     /** The known users stand in for the distribution of a file's bytes over its IDs. */
     private static double computeSharedFileShare(IdInterval interval, List<SegmentFile> files) {
         return files.stream().anyMatch(file -> file.exceeds(interval))
-                ? (double) countKnownUsers(interval, files)
-                        / (double) Math.max(1, countKnownUsers(IdInterval.ALL, files))
+                ? (double) countKnownUsers(createVersion(interval, files, List.of()))
+                        / (double) Math.max(1, countKnownUsers(createVersion(IdInterval.ALL, files, List.of())))
                 : 1;
     }
 
-    private static long countKnownUsers(IdInterval interval, List<SegmentFile> files) {
+    private static long countKnownUsers(RangeVersion version) {
         long[] everyValue = new long[Bitsets.WORDS];
         Arrays.fill(everyValue, -1L);
         TagCursor cursor = new TagCursor(new Scratch());
-        return createVersion(interval, files, List.of())
-                .sumChunks(cursor, TagKey.KNOWN_USERS, _ -> cursor.countMembersIn(everyValue));
+        return version.sumChunks(cursor, TagKey.KNOWN_USERS, _ -> cursor.countMembersIn(everyValue));
     }
 
     private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {

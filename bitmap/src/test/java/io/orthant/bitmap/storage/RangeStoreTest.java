@@ -6,6 +6,7 @@ import static io.orthant.bitmap.storage.Stores.createStore;
 import static io.orthant.bitmap.storage.Stores.runCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Audience;
@@ -166,6 +167,28 @@ class RangeStoreTest {
         assertThat(left.needsCompaction()).isFalse();
 
         assertThatThrownBy(() -> left.splitOff(5)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void halvesShareHeapDeltasWithoutSeeingEachOthersChanges() throws IOException {
+        RangeStore left = createStore();
+        apply(left, Kind.ADD, "a", 1, 2, 3, 70_000);
+        long storedBytes = left.getStoredBytes();
+
+        RangeStore right = left.splitOff(1 << 16);
+        assertThat(left.getStoredBytes()).isCloseTo(storedBytes * 3 / 4, within(1L));
+        assertThat(right.getStoredBytes()).isEqualTo(storedBytes - left.getStoredBytes());
+        apply(left, Kind.DROP, "a");
+        apply(left, Kind.ADD, "b", 4);
+        apply(right, Kind.ADD, "a", 70_001);
+        right.abortCheckpoint(right.beginCheckpoint(false));
+        SegmentFile file = runCheckpoint(right, false);
+
+        assertThat(left.getVersion().listTags("", null, 3)).containsExactly("b");
+        assertThat(right.getVersion().listTags("", null, 3)).containsExactly("a");
+        assertThat(Plan.compile(new Expression.Tag("a")).selectAll(right.getVersion()))
+                .isEqualTo(IdSet.of(70_000, 70_001));
+        assertThat(right.getStoredBytes()).isEqualTo(file.getByteCount());
     }
 
     @Test
