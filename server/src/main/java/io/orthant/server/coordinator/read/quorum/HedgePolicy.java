@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.quorum;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,6 +12,7 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.Ticker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ public final class HedgePolicy {
         private final boolean isDelegation;
         private RpcClient.@Nullable PendingCall call;
         private boolean isHedged;
+        private long responseNanos = -1;
 
         private Attempt(String nodeId, long sentNanos, boolean isExpensive, boolean isDelegation) {
             this.isDelegation = isDelegation;
@@ -103,6 +106,7 @@ public final class HedgePolicy {
             }
             attempt.call = rpc.sendRequest(nodeId, request, batch.getDeadlineNanos(), response -> {
                 attempt.call = null;
+                attempt.responseNanos = ticker.getObservedNanos();
                 if (isExpensive
                         && !(response instanceof Response.Refusal)
                         && ++responseCount * 2 >= expensiveCount
@@ -120,6 +124,25 @@ public final class HedgePolicy {
 
         public int getCount() {
             return attempts.size();
+        }
+
+        /** Lists each request with the observed milliseconds from the first request to its start and to its response. */
+        @Override
+        public String toString() {
+            StringJoiner text = new StringJoiner(", ");
+            for (Attempt attempt : attempts) {
+                long startNanos = attempts.getFirst().sentNanos;
+                text.add("%s %s %d..%s%s"
+                        .formatted(
+                                attempt.nodeId,
+                                attempt.isExpensive ? "evaluates" : "attests",
+                                NANOSECONDS.toMillis(attempt.sentNanos - startNanos),
+                                attempt.responseNanos < 0
+                                        ? ""
+                                        : NANOSECONDS.toMillis(attempt.responseNanos - startNanos),
+                                attempt.isHedged ? " hedged" : ""));
+            }
+            return text.toString();
         }
 
         /** Probes late nodes, stops relying on those that should be hedged, and returns whether there were any. */

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Collects fresh evaluations of one batch until they tile its scope.
@@ -31,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class Round {
     /** The longest wait between passes while ranges back off or wait for their majority. */
     private static final long REPAIR_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Rounds that miss the latency target are logged at debug level, with the times of their requests. */
+    private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Round.class);
 
     private static final class FrameDraft {
         final List<Request.Target> targets = new ArrayList<>();
@@ -52,6 +59,7 @@ final class Round {
     private final Map<Long, List<Tile>> candidatesByRangeId = new HashMap<>();
 
     private final Map<String, List<Tile>> candidatesByVoterNodeId = new HashMap<>();
+    private final long startNanos;
     private long nextPassNanos = Long.MAX_VALUE;
     private long lastPassNanos = -1;
     private boolean isFinished;
@@ -59,6 +67,7 @@ final class Round {
     Round(QuorumReader reader, Batch batch) {
         this.reader = reader;
         this.batch = batch;
+        startNanos = reader.loop.getNanoTime();
         tiling = new Tiling(batch.getScope());
         attempts = reader.hedgePolicy.createAttempts(batch);
     }
@@ -257,6 +266,14 @@ final class Round {
 
     private void finish(JobResult.Status status, List<IdInterval> unavailable) {
         isFinished = true;
+        long elapsedNanos = reader.loop.getNanoTime() - startNanos;
+        if (elapsedNanos > SLOW_ROUND_NANOS) {
+            LOG.debug(
+                    "A round of {} jobs took {} ms: {}",
+                    batch.getJobs().size(),
+                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    attempts);
+        }
         attempts.cancelAll(status == JobResult.Status.COMPLETE);
         int valueCount = 0;
         for (Job job : batch.getJobs()) {
