@@ -79,6 +79,11 @@ public final class BenchmarkRun {
 
     /** Applies the load, and returns what all clients recorded. */
     public Measurement measureLoad(LoadSettings settings) throws IOException {
+        return measureLoad(settings, client);
+    }
+
+    /** Like {@link #measureLoad(LoadSettings)}, but sends the counts through {@code countClient}. */
+    public Measurement measureLoad(LoadSettings settings, OrthantClient countClient) throws IOException {
         long[] countSchedule = Schedule.createPoissonArrivals(seeds.nextLong(), settings.countsPerSecond(), settings);
         double requestsPerSecond = settings.updatesPerSecond() / UpdateGenerator.PAIRS_PER_REQUEST;
         long[] updateSchedule = Schedule.createPoissonArrivals(seeds.nextLong(), requestsPerSecond, settings);
@@ -101,12 +106,12 @@ public final class BenchmarkRun {
                         RequestKind.COUNT,
                         countSchedule,
                         COUNT_THREADS,
-                        index -> prepareCount(queries.generateQuery(index))),
+                        index -> prepareCount(countClient, queries.generateQuery(index))),
                 sender.startSending(
                         RequestKind.BURST_COUNT,
                         Schedule.createBursts(settings),
                         BURST_THREADS,
-                        index -> prepareCount(queries.generateQuery(~index))),
+                        index -> prepareCount(countClient, queries.generateQuery(~index))),
                 sender.startSending(
                         RequestKind.UPDATE,
                         updateSchedule,
@@ -165,11 +170,12 @@ public final class BenchmarkRun {
         return new BenchmarkResult(BenchmarkResult.FORMAT_VERSION, data.getDataset(), measurements, List.of(), check);
     }
 
-    private OpenLoopSender.Request prepareCount(Query query) {
+    private OpenLoopSender.Request prepareCount(OrthantClient countClient, Query query) {
         String expression = query.toExpression();
         return () -> {
             long sentNanos = group.getNanos();
-            return client.countAsync(expression)
+            return countClient
+                    .countAsync(expression)
                     .thenAccept(
                             response -> answers.add(new Answer(query, sentNanos, group.getNanos(), response.count())));
         };

@@ -1,24 +1,30 @@
 package io.orthant.testkit.cluster;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orthant.server.runtime.Sockets;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A loopback TCP proxy in front of each node, which can cut or delay each direction between two nodes. A cut holds the
@@ -30,36 +36,32 @@ public final class ProxyNetwork implements Closeable {
 
     private static final int SENDER_FIELD_BYTES = 8;
     private static final Pattern NODE_ID = Pattern.compile("n\\d+");
-    private static final int BUFFER_BYTES = 256 << 10;
-    private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(10);
-    private static final Logger LOG = LoggerFactory.getLogger(ProxyNetwork.class);
+
+    /** Few threads handle several sockets per wake-up, and two keep up with the reference workload. */
+    private static final int THREAD_COUNT = 2;
 
     private record Link(String fromNodeId, String toNodeId) {}
 
     private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
     private final Map<String, Duration> delaysByNodeId = new ConcurrentHashMap<>();
-    private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+            THREAD_COUNT, new DefaultThreadFactory("proxy", true), Sockets.createHandlerFactory());
 
     /** Starts a proxy for the node that listens on the loopback port {@code nodePort}, and returns the proxy's port. */
     int addNode(String nodeId, int nodePort) {
-        ServerSocket server;
-        try {
-            server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        sockets.add(server);
-        Thread.startVirtualThread(() -> {
-            try {
-                while (true) {
-                    Socket source = server.accept();
-                    Thread.startVirtualThread(() -> serveConnection(source, nodeId, nodePort));
-                }
-            } catch (IOException exception) {
-                LOG.debug("The proxy of {} stopped", nodeId, exception);
-            }
-        });
-        return server.getLocalPort();
+        Channel server = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Sockets.SERVER_CHANNEL)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel source) {
+                        source.pipeline().addLast(new Connector(nodeId, nodePort));
+                    }
+                })
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .syncUninterruptibly()
+                .channel();
+        return ((InetSocketAddress) server.localAddress()).getPort();
     }
 
     /** Stops what {@code fromNodeId} sends to {@code toNodeId}; the other direction is not affected. */
@@ -86,61 +88,63 @@ public final class ProxyNetwork implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
-        healAll();
-        for (Closeable socket : sockets) {
-            socket.close();
-        }
+    public void close() {
+        eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private void serveConnection(Socket source, String nodeId, int nodePort) {
-        sockets.add(source);
-        try (source;
-                Socket target = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
-            source.setTcpNoDelay(true);
-            target.setTcpNoDelay(true);
-            byte[] prefix = source.getInputStream().readNBytes(SENDER_OFFSET + SENDER_FIELD_BYTES);
-            if (prefix.length <= SENDER_OFFSET) {
+    private ProxyForwarder createForwarder(Link link, Channel source, Channel target) {
+        return new ProxyForwarder(
+                source,
+                target,
+                () -> cutLinks.contains(link),
+                () -> delaysByNodeId.getOrDefault(
+                        link.fromNodeId, delaysByNodeId.getOrDefault(link.toNodeId, Duration.ZERO)));
+    }
+
+    /** Reads the sender's name, connects to the node, and hands both sockets to forwarders. */
+    private final class Connector extends ByteToMessageDecoder {
+        private final String nodeId;
+        private final int nodePort;
+        private boolean isConnecting;
+
+        Connector(String nodeId, int nodePort) {
+            this.nodeId = nodeId;
+            this.nodePort = nodePort;
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+            if (isConnecting || input.readableBytes() < SENDER_OFFSET + SENDER_FIELD_BYTES) {
                 return;
             }
-            Matcher sender = NODE_ID.matcher(new String(prefix, StandardCharsets.ISO_8859_1));
-            if (!sender.find(SENDER_OFFSET)) {
-                throw new IllegalStateException(
-                        "the first frame to " + nodeId + " names no sender: " + Arrays.toString(prefix));
+            isConnecting = true;
+            String field = input.toString(SENDER_OFFSET, SENDER_FIELD_BYTES, StandardCharsets.ISO_8859_1);
+            Matcher sender = NODE_ID.matcher(field);
+            if (!sender.find()) {
+                throw new IllegalStateException("the first frame to " + nodeId + " names no sender: " + field);
             }
-            String senderId = sender.group();
-            target.getOutputStream().write(prefix);
-            Thread.startVirtualThread(() -> forwardBytes(target, source, new Link(nodeId, senderId)));
-            forwardBytes(source, target, new Link(senderId, nodeId));
-        } catch (IOException exception) {
-            LOG.debug("Cannot connect to {}", nodeId, exception);
-        } finally {
-            sockets.remove(source);
-        }
-    }
-
-    private void forwardBytes(Socket source, Socket target, Link link) {
-        byte[] buffer = new byte[BUFFER_BYTES];
-        try (source;
-                target) {
-            InputStream input = source.getInputStream();
-            OutputStream output = target.getOutputStream();
-            while (true) {
-                int length = input.read(buffer);
-                Duration delay = delaysByNodeId.getOrDefault(link.fromNodeId, delaysByNodeId.get(link.toNodeId));
-                if (delay != null) {
-                    Waits.sleep(delay);
+            Channel source = context.channel();
+            ChannelFuture connection = new Bootstrap()
+                    .group(source.eventLoop())
+                    .channel(Sockets.CLIENT_CHANNEL)
+                    .handler(new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel target) {
+                            target.pipeline()
+                                    .addLast(createForwarder(new Link(nodeId, sender.group()), target, source));
+                        }
+                    })
+                    .connect(InetAddress.getLoopbackAddress(), nodePort);
+            connection.addListener(result -> {
+                if (result.isSuccess() && source.isActive()) {
+                    source.pipeline()
+                            .addLast(createForwarder(new Link(sender.group(), nodeId), source, connection.channel()))
+                            .remove(this);
+                } else {
+                    source.close();
+                    connection.channel().close();
                 }
-                while (cutLinks.contains(link)) {
-                    Waits.sleep(CUT_POLL_INTERVAL);
-                }
-                if (length < 0) {
-                    return;
-                }
-                output.write(buffer, 0, length);
-            }
-        } catch (IOException exception) {
-            LOG.debug("The connection of {} closed", link, exception);
+            });
         }
     }
 }

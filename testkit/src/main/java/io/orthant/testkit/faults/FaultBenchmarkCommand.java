@@ -1,5 +1,6 @@
 package io.orthant.testkit.faults;
 
+import io.orthant.benchmarks.check.CheckResult;
 import io.orthant.benchmarks.load.BenchmarkRun;
 import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.DatasetLoader;
@@ -9,6 +10,7 @@ import io.orthant.benchmarks.result.Measurement;
 import io.orthant.benchmarks.result.TextReport;
 import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Profile;
+import io.orthant.client.OrthantClient;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -31,10 +34,10 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Measure the reference workload on a local cluster during faults and range changes.")
 final class FaultBenchmarkCommand implements Callable<Integer> {
-    /** From the start of a measurement to its event. */
-    private static final Duration EVENT_DELAY = Duration.ofSeconds(3);
+    /** From the request for a measurement, which starts half a second later, to its event. */
+    private static final Duration EVENT_DELAY = Duration.ofMillis(1_500);
 
-    private static final int IMPORT_THREAD_COUNT = 8;
+    private static final int IMPORT_THREAD_COUNT = 16;
     private static final int EXPORT_COUNT = 300;
     private static final int STALLED_EXPORT_COUNT = 30;
 
@@ -51,13 +54,20 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     List<Scenario> scenarios = List.of(
             Scenario.STEADY,
             Scenario.PAUSE,
+            Scenario.ENDPOINT_PAUSE,
             Scenario.NETWORK_CUT,
             Scenario.SLOW_DISK,
             Scenario.SLOW_NETWORK,
+            Scenario.SPLITS,
+            Scenario.MOVES,
             Scenario.KILL);
 
     @Option(names = "--profile", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     Profile profile = Profile.LOCAL;
+
+    @Option(names = "--users", description = "Overrides the profile's number of users.")
+    @Nullable
+    Long userCount;
 
     @Option(names = "--counts-per-second", description = "Default: the profile's.")
     @Nullable
@@ -88,27 +98,50 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             builder.withSlowDisks();
         }
         try (TestCluster cluster = builder.start();
+                OrthantClient endpointClient = cluster.getLauncher()
+                        .createClientBuilder()
+                        .urls(cluster.getUrl(ScenarioPlayer.ENDPOINT_NODE_ID))
+                        .build();
                 ClientGroup group = ClientGroup.createSingle()) {
-            Dataset dataset = profile.createDataset(seed);
+            Dataset defaults = profile.createDataset(seed);
+            Dataset dataset = new Dataset(
+                    seed,
+                    Objects.requireNonNullElse(userCount, defaults.userCount()),
+                    defaults.tagCount(),
+                    defaults.densityFactor());
             new DatasetLoader(cluster.getClient(), group, dataset).loadDataset(IMPORT_THREAD_COUNT);
             BenchmarkRun run = new BenchmarkRun(cluster.getClient(), group, seed);
             ScenarioPlayer player = new ScenarioPlayer(cluster, dataset);
             TextReport report = new TextReport(output);
+            Path resultFile = workDirectory.resolve("result.json");
+            List<Measurement> measurements = new ArrayList<>();
             for (int index = 0; index < scenarios.size(); index++) {
                 output.printf("%nscenario %s", scenarios.get(index));
+                Scenario scenario = scenarios.get(index);
+                OrthantClient countClient = scenario == Scenario.ENDPOINT_PAUSE ? endpointClient : cluster.getClient();
                 Measurement measurement =
-                        measureScenario(run, player, scenarios.get(index), index == 0 ? warmUpSeconds : 1);
+                        measureScenario(run, countClient, player, scenario, index == 0 ? warmUpSeconds : 1);
                 report.printMeasurement(measurement);
                 report.printEvents(measurement, player.getEvents());
+                // A run that is interrupted keeps its samples, with no answer checked.
+                measurements.add(measurement);
+                new BenchmarkResult(
+                                BenchmarkResult.FORMAT_VERSION,
+                                dataset,
+                                measurements,
+                                player.getEvents(),
+                                CheckResult.EMPTY)
+                        .writeFile(resultFile);
             }
             BenchmarkResult result = run.checkAnswers().withEvents(player.getEvents());
-            result.writeFile(workDirectory.resolve("result.json"));
+            result.writeFile(resultFile);
             report.printCheck(result.check());
             return result.check().wrongCount() == 0 ? 0 : 1;
         }
     }
 
-    private Measurement measureScenario(BenchmarkRun run, ScenarioPlayer player, Scenario scenario, double warmUp)
+    private Measurement measureScenario(
+            BenchmarkRun run, OrthantClient countClient, ScenarioPlayer player, Scenario scenario, double warmUp)
             throws IOException {
         boolean hasExports = scenario == Scenario.EXPORTS;
         CompletableFuture<Void> playing = CompletableFuture.runAsync(
@@ -121,15 +154,17 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                     }
                 },
                 Thread.ofPlatform().daemon()::start);
-        Measurement measurement = run.measureLoad(new LoadSettings(
-                warmUp,
-                scenario.getDurationSeconds(),
-                Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
-                LoadSettings.REFERENCE_UPDATES_PER_SECOND,
-                LoadSettings.REFERENCE_CONNECTION_COUNT,
-                0,
-                hasExports ? EXPORT_COUNT : 0,
-                hasExports ? STALLED_EXPORT_COUNT : 0));
+        Measurement measurement = run.measureLoad(
+                new LoadSettings(
+                        warmUp,
+                        scenario.getDurationSeconds(),
+                        Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
+                        LoadSettings.REFERENCE_UPDATES_PER_SECOND,
+                        LoadSettings.REFERENCE_CONNECTION_COUNT,
+                        0,
+                        hasExports ? EXPORT_COUNT : 0,
+                        hasExports ? STALLED_EXPORT_COUNT : 0),
+                countClient);
         playing.join();
         return measurement;
     }

@@ -19,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Plays scenarios on a cluster under load, and records their times. Faults hit the leader of the hottest range. */
 final class ScenarioPlayer {
+    /** Receives all counts of {@link Scenario#ENDPOINT_PAUSE}. */
+    static final String ENDPOINT_NODE_ID = "n2";
+
     private static final Duration PAUSE_TIME = Duration.ofSeconds(2);
     private static final Duration FAULT_TIME = Duration.ofSeconds(5);
     /** Both are far above the latency targets, and far below the election timeout, which would remove the fault. */
@@ -50,11 +53,11 @@ final class ScenarioPlayer {
 
     void playScenario(Scenario scenario) throws IOException {
         String name = scenario.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-        String faultyNode = findHottestLeader();
+        String faultyNode = scenario == Scenario.ENDPOINT_PAUSE ? ENDPOINT_NODE_ID : findHottestLeader();
         ProxyNetwork network = cluster.getNetwork();
         switch (scenario) {
             case STEADY, EXPORTS -> {}
-            case PAUSE ->
+            case PAUSE, ENDPOINT_PAUSE ->
                 holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(faultyNode), () -> cluster.resumeNode(faultyNode));
             case KILL -> {
                 holdFault(name, FAULT_TIME, () -> cluster.killNode(faultyNode), () -> {});
