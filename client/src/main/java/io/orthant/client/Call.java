@@ -24,6 +24,9 @@ final class Call {
     /** When this many nodes refuse a query, the cause is in the cluster, and the caller should learn it promptly. */
     private static final int MAX_REFUSALS = 3;
 
+    /** Checking again after this fraction of a call's age adds at most a quarter to its latency. */
+    private static final int RECHECK_AGE_DIVISOR = 4;
+
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -76,7 +79,7 @@ final class Call {
             } else {
                 attempt = now - deadlineNanos < 0 || tried.isEmpty() ? createAttempt(now) : null;
                 boolean canHedge = dispatcher.isHedging() && request.kind() != RequestKind.COMMAND;
-                setTimer(canHedge ? Math.min(policy.getDelayNanos(), remainingNanos) : remainingNanos);
+                setTimer(canHedge ? Math.min(computeHedgeDelayNanos(attempt, now), remainingNanos) : remainingNanos);
             }
         }
         if (failure != null) {
@@ -84,6 +87,13 @@ final class Call {
         } else if (attempt != null) {
             send(attempt);
         }
+    }
+
+    /** A call that could not hedge tries again soon, since the hedge of another call may expose its node meanwhile. */
+    private long computeHedgeDelayNanos(@Nullable Attempt newAttempt, long now) {
+        return newAttempt != null || pending.isEmpty()
+                ? policy.getDelayNanos()
+                : Math.min(policy.getDelayNanos(), (now - pending.get(0).sentNanos) / RECHECK_AGE_DIVISOR);
     }
 
     private @Nullable Attempt createAttempt(long now) {
@@ -142,7 +152,7 @@ final class Call {
             }
             finish();
             winner.endpoint.recordWin();
-            policy.recordSuccess(System.nanoTime() - winner.sentNanos);
+            dispatcher.recordSuccess(request, System.nanoTime() - winner.sentNanos);
             for (Attempt loser : pending.subList(0, pending.indexOf(winner))) {
                 if (loser.endpoint.recordLostRace(loser.sentNanos)) {
                     policy.refundToken();

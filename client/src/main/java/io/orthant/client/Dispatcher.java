@@ -42,6 +42,9 @@ final class Dispatcher implements AutoCloseable {
     private final LongAdder hedgeCount = new LongAdder();
     private final AtomicLong nextDiscoveryNanos = new AtomicLong(System.nanoTime());
     private volatile CompletableFuture<?> discovery = CompletableFuture.completedFuture(null);
+    /** The latest count that was answered in time. A node that is cut off from its peers passes {@link #PROBE}. */
+    private volatile Request recoveryProbe = PROBE;
+
     private volatile boolean isClosed;
 
     Dispatcher(ClientOptions options) {
@@ -144,6 +147,14 @@ final class Dispatcher implements AutoCloseable {
         }
     }
 
+    void recordSuccess(Request request, long attemptNanos) {
+        HedgePolicy policy = getPolicy(request.kind());
+        if (request.kind() == RequestKind.COUNT && attemptNanos < policy.getDelayNanos()) {
+            recoveryProbe = request;
+        }
+        policy.recordSuccess(attemptNanos);
+    }
+
     void recordHedge() {
         hedgeCount.increment();
     }
@@ -172,8 +183,10 @@ final class Dispatcher implements AutoCloseable {
 
     private void probe(Endpoint endpoint) {
         long startNanos = System.nanoTime();
-        transport.send(endpoint.url, PROBE, PROBE.timeout()).thenRun(() -> {
-            if (System.nanoTime() - startNanos < getPolicy(RequestKind.COUNT).getDelayNanos() + PROBE_SLACK_NANOS) {
+        transport.send(endpoint.url, recoveryProbe, PROBE.timeout()).whenComplete((body, failure) -> {
+            // The count may have become invalid, for example because its tag was dropped.
+            boolean isAnswered = failure == null || !OrthantException.from(failure).getCode().isRetryable();
+            if (isAnswered && System.nanoTime() - startNanos < getPolicy(RequestKind.COUNT).getDelayNanos() + PROBE_SLACK_NANOS) {
                 endpoint.clearSuspicion();
             }
         });

@@ -180,6 +180,10 @@ public final class FailureDetector {
         }
         peer.hasNewTimeout = false;
         peer.unansweredSince = NEVER;
+        if (!isOnTime && pong.sentNanos() != peer.lastProbeNanos && roundTripNanos < STOPPED_NANOS) {
+            // After a pause the later probes are answered next; behind a slow network they are equally late.
+            return;
+        }
         boolean isIsolatedDelay = !isOnTime && peer.wasOnTime && roundTripNanos < STOPPED_NANOS;
         peer.wasOnTime = isOnTime;
         boolean isPenalized = peer.lastHeardNanos - peer.penaltyEndNanos < 0;
