@@ -25,6 +25,12 @@ final class DeltaWriter implements AutoCloseable {
     /** The updates whose cache misses overlap. */
     private static final int PREFETCH_COUNT = 16;
 
+    /** Known users are looked up per chunk for this many deferred IDs, instead of per tag and chunk (journal/memory-budget.md). */
+    private static final int MAX_DEFERRED_COUNT = 1 << 15;
+
+    /** Sorting more IDs than this costs as much as the lookup of their chunk. */
+    private static final int MAX_DEFERRED_CARDINALITY = 32;
+
     private static final ThreadLocal<Workspace> WORKSPACES = ThreadLocal.withInitial(Workspace::new);
 
     private static final class Workspace {
@@ -33,6 +39,7 @@ final class DeltaWriter implements AutoCloseable {
         final TagCursor knownUsers = new TagCursor(scratch);
         final long[] words = new long[Bitsets.WORDS];
         final TagKey[] keys = new TagKey[PREFETCH_COUNT];
+        final long[] deferredUserIds = new long[MAX_DEFERRED_COUNT];
 
         @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
         int prefetchSink;
@@ -49,6 +56,7 @@ final class DeltaWriter implements AutoCloseable {
     private boolean hasDeletedUsers;
     private boolean hasDroppedTags;
     private boolean isKnownUsersOpen;
+    private int deferredCount;
 
     /** The last layer of {@code version} must be the newest state of its delta; the version itself stays as it is. */
     DeltaWriter(RangeVersion version) {
@@ -90,6 +98,7 @@ final class DeltaWriter implements AutoCloseable {
                 applyUpdate(keys[index], update);
             }
         }
+        addDeferredUsers();
     }
 
     /** Replaces the members of a tag with {@code ids}, which are known users. */
@@ -124,13 +133,16 @@ final class DeltaWriter implements AutoCloseable {
         switch (update.getKind()) {
             case ADD -> {
                 changeMembers(key, update.getIds(), true);
-                addKnownUsers(update.getIds());
+                addKnownUsers(update.getIds(), true);
             }
             case REMOVE -> changeMembers(key, update.getIds(), false);
             case CLEAR -> tags.addGeneration(key, TagState.REPLACED, sequence);
             case DROP -> dropTag(key);
-            case DELETE_USERS -> deleteUsers(update.getIds());
-            case ADD_KNOWN_USERS -> addKnownUsers(update.getIds());
+            case DELETE_USERS -> {
+                addDeferredUsers();
+                deleteUsers(update.getIds());
+            }
+            case ADD_KNOWN_USERS -> addKnownUsers(update.getIds(), false);
         }
     }
 
@@ -217,7 +229,7 @@ final class DeltaWriter implements AutoCloseable {
         }
     }
 
-    private void addKnownUsers(IdSet.Cursor ids) {
+    private void addKnownUsers(IdSet.Cursor ids, boolean mayDefer) {
         TagCursor known = workspace.knownUsers;
         while (ids.next()) {
             if (!isKnownUsersOpen) {
@@ -228,12 +240,33 @@ final class DeltaWriter implements AutoCloseable {
             if (known.isFull()) {
                 continue;
             }
+            if (mayDefer && ids.getCardinality() <= MAX_DEFERRED_CARDINALITY) {
+                deferUsers(ids);
+                continue;
+            }
             IdSet unknown = findUnknownUsers(ids);
             scratch.popTo(0);
             if (!unknown.isEmpty()) {
                 changeMembers(TagKey.KNOWN_USERS, unknown.openCursor(), true);
                 isKnownUsersOpen = false;
             }
+        }
+    }
+
+    private void deferUsers(IdSet.Cursor ids) {
+        if (deferredCount + ids.getCardinality() > MAX_DEFERRED_COUNT) {
+            addDeferredUsers();
+        }
+        for (int index = 0; index < ids.getCardinality(); index++) {
+            workspace.deferredUserIds[deferredCount++] = ids.getBaseId() + ids.getValue(index);
+        }
+    }
+
+    private void addDeferredUsers() {
+        if (deferredCount > 0) {
+            IdSet users = IdSet.of(Arrays.copyOf(workspace.deferredUserIds, deferredCount));
+            deferredCount = 0;
+            addKnownUsers(users.openCursor(), false);
         }
     }
 

@@ -71,9 +71,12 @@ class WriteCoordinatorTest {
         assertThat(range.proposalCount).isEqualTo(1);
     }
 
-    @Test
-    void findsALeaderWhoseTermIsBelowOneThatVanishedWithADisk() {
+    /** A member of the range cannot hide the failure by relaying the write through itself. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n4", "n5", "n6"})
+    void findsALeaderWhoseTermIsBelowOneThatVanishedWithADisk(String entryNodeId) {
         startCluster(1, false);
+        entry = cluster.coordinators.get(entryNodeId);
         FakeRange range = cluster.getRange(TARGET_ID);
         range.leaderNodeId = null;
         range.term = 9;
