@@ -40,8 +40,8 @@ final class Durability {
         return writtenIndex;
     }
 
-    boolean isWritten(HardState hardState, long lastIndex) {
-        return writtenIndex == lastIndex && writtenState.equals(hardState);
+    HardState getWrittenState() {
+        return writtenState;
     }
 
     void beginWrite(HardState hardState, long lastIndex) {

@@ -16,10 +16,11 @@ final class Follower implements Role {
     /** The log equals that of this term's leader through this index. */
     private long verifiedIndex;
 
+    private long conditionalCommitIndex;
     private long round;
     private boolean isResponseDue;
     private long reportedIndex = -1;
-    private long reportedCommitIndex = -1;
+    private long reportedPromisedIndex = -1;
 
     Follower(RaftNode node) {
         this.node = node;
@@ -70,6 +71,7 @@ final class Follower implements Role {
         }
         verifiedIndex = Math.max(verifiedIndex, previousIndex + entries.size());
         node.advanceCommit(Math.min(append.commitIndex(), verifiedIndex));
+        conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
         node.setRetainIndex(append.retainIndex());
         isResponseDue |= append.isHeartbeat();
         RecoveryGrant grant = append.grant();
@@ -93,14 +95,23 @@ final class Follower implements Role {
         long matchIndex = Math.min(
                 Math.max(verifiedIndex, node.getCommitIndex()),
                 node.getDurability().getDurableIndex());
-        if (isResponseDue || matchIndex != reportedIndex || durableState.commitIndex() != reportedCommitIndex) {
+        inferCommit(Math.min(matchIndex, conditionalCommitIndex));
+        long promisedIndex = node.getPromisedIndex();
+        if (isResponseDue || matchIndex != reportedIndex || promisedIndex > reportedPromisedIndex) {
             isResponseDue = false;
             reportedIndex = matchIndex;
-            reportedCommitIndex = durableState.commitIndex();
+            reportedPromisedIndex = promisedIndex;
             node.send(
                     leaderId,
-                    new AppendAccepted(
-                            node.getTerm(), matchIndex, reportedCommitIndex, round, node.getRecoveryNonce()));
+                    new AppendAccepted(node.getTerm(), matchIndex, promisedIndex, round, node.getRecoveryNonce()));
+        }
+    }
+
+    /** Takes the decision that the leader will take on the response, for an index that both have fsynced. */
+    private void inferCommit(long index) {
+        // A recovering replica may have forgotten its vote for a later leader.
+        if (index > node.getCommitIndex() && !node.isRecovering()) {
+            node.advanceCommit(index);
         }
     }
 }

@@ -20,6 +20,9 @@ public final class Leader implements Role {
     private static final long MAX_APPEND_BYTES = 1 << 20;
     /** Covers the bandwidth-delay product of a follower's fsync at several hundred MB/s. */
     private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+    /** Above this size, waiting for the leader's fsync costs more than the commit round that it saves. */
+    private static final long MAX_WITHHELD_BYTES = 256 << 10;
+
     /** A member that missed five heartbeats is treated as down. */
     private static final int LIVE_TICKS = 5 * RaftNode.HEARTBEAT_TICKS;
     /** Above the longest election timeout: stepping down earlier would not get the group a new leader sooner. */
@@ -40,6 +43,11 @@ public final class Leader implements Role {
 
     private long inSyncIndex;
 
+    /** The last index at the last tick. Entries through it no longer wait for the leader's fsync. */
+    private long tickLastIndex;
+
+    private boolean isDiskSlow;
+
     Leader(RaftNode node, Map<Integer, VoteResponse> unanimousVotes) {
         this.node = node;
         log = node.getLog();
@@ -57,7 +65,7 @@ public final class Leader implements Role {
         append(null, new byte[0]);
     }
 
-    /** Returns the highest index for which a majority has fsynced a commit index. Only writes up to it are final. */
+    /** Returns the highest index that a majority has promised to attest. Only writes up to it are final. */
     public long getAcknowledgedIndex() {
         return acknowledgedIndex;
     }
@@ -93,12 +101,12 @@ public final class Leader implements Role {
         return isLive(replicaId)
                 && !progress.isProbing
                 && progress.recoveryNonce == 0
-                && progress.durableCommitIndex >= inSyncIndex;
+                && progress.promisedIndex >= inSyncIndex;
     }
 
     public boolean hasCommitted(int replicaId, long index) {
         Progress progress = progresses.get(replicaId);
-        return (progress == null ? node.getCommitIndex() : progress.durableCommitIndex) >= index;
+        return (progress == null ? node.getCommitIndex() : progress.promisedIndex) >= index;
     }
 
     public boolean needsSnapshot(int replicaId) {
@@ -137,7 +145,7 @@ public final class Leader implements Role {
         if (progress != null) {
             progress.isProbing = true;
             progress.matchIndex = 0;
-            progress.durableCommitIndex = 0;
+            progress.promisedIndex = 0;
             progress.silentTicks = Progress.NEVER_RESPONDED;
         }
     }
@@ -145,10 +153,15 @@ public final class Leader implements Role {
     @Override
     public void tick() {
         elapsedTicks++;
+        isDiskSlow = node.getDurability().getDurableIndex() < tickLastIndex;
+        tickLastIndex = log.getLastIndex();
         boolean isHeartbeatDue = elapsedTicks % RaftNode.HEARTBEAT_TICKS == 0;
         for (Progress progress : progresses.values()) {
             progress.silentTicks = Math.min(progress.silentTicks + 1, Progress.NEVER_RESPONDED);
-            progress.isHeartbeatDue |= isHeartbeatDue || (progress.isProbing && elapsedTicks < LIVE_TICKS);
+            progress.isHeartbeatDue |= progress.isProbing && elapsedTicks < LIVE_TICKS;
+            if (isHeartbeatDue) {
+                progress.scheduleHeartbeat();
+            }
         }
         if (elapsedTicks % (2 * RaftNode.HEARTBEAT_TICKS) == 0) {
             inSyncIndex = recentCommitIndex;
@@ -168,8 +181,9 @@ public final class Leader implements Role {
             return;
         }
         progress.echoedRound = Math.max(progress.echoedRound, response.round());
+        progress.hasAcceptedEntries |= response.matchIndex() > progress.matchIndex;
         progress.matchIndex = Math.max(progress.matchIndex, response.matchIndex());
-        progress.durableCommitIndex = Math.max(progress.durableCommitIndex, response.commitIndex());
+        progress.promisedIndex = Math.max(progress.promisedIndex, response.promisedIndex());
         if (progress.isProbing && response.matchIndex() >= progress.nextIndex - 1) {
             progress.isProbing = false;
             progress.needsSnapshot = false;
@@ -197,17 +211,15 @@ public final class Leader implements Role {
 
     /** Recomputes the commit index and the acknowledged index. */
     void advanceIndexes() {
-        Durability durability = node.getDurability();
-        long quorumIndex = getQuorumValue(durability.getDurableIndex(), progress -> progress.matchIndex);
+        long quorumIndex = getQuorumValue(node.getDurability().getDurableIndex(), progress -> progress.matchIndex);
         if (quorumIndex >= firstIndexOfTerm) {
             node.advanceCommit(quorumIndex);
             if (node.isRecovering()) {
                 node.finishRecovery(node.getReplicaId());
             }
         }
-        long durableCommitIndex =
-                getQuorumValue(durability.getDurableState().commitIndex(), progress -> progress.durableCommitIndex);
-        acknowledgedIndex = Math.max(acknowledgedIndex, Math.min(node.getCommitIndex(), durableCommitIndex));
+        long promisedIndex = getQuorumValue(node.getPromisedIndex(), progress -> progress.promisedIndex);
+        acknowledgedIndex = Math.max(acknowledgedIndex, Math.min(node.getCommitIndex(), promisedIndex));
     }
 
     @Override
@@ -233,22 +245,42 @@ public final class Leader implements Role {
             progress.restartProbe(log.getBaseIndex() + 1);
         }
         boolean isStreaming = !progress.isProbing && progress.silentTicks < LIVE_TICKS;
+        long sendableIndex = getSendableIndex(replicaId, progress);
         while (isStreaming
-                && progress.nextIndex <= log.getLastIndex()
+                && progress.nextIndex <= sendableIndex
                 && log.getBytesBetween(progress.matchIndex, progress.nextIndex - 1) < MAX_IN_FLIGHT_BYTES) {
-            sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, log.getLastIndex(), MAX_APPEND_BYTES));
+            sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, sendableIndex, MAX_APPEND_BYTES));
         }
-        if (progress.isHeartbeatDue || (isStreaming && progress.sentCommitIndex < getSendableCommitIndex(progress))) {
+        if (progress.isHeartbeatDue
+                || (isStreaming
+                        && progress.sentCommitIndex < Math.min(node.getCommitIndex(), progress.nextIndex - 1))) {
             sendAppend(replicaId, progress, List.of());
         }
     }
 
-    private long getSendableCommitIndex(Progress progress) {
-        return Math.min(node.getCommitIndex(), progress.nextIndex - 1);
+    /** Withholds entries until the leader has fsynced them, if the member then needs no second message to commit them. */
+    private long getSendableIndex(int replicaId, Progress progress) {
+        long durableIndex = node.getDurability().getDurableIndex();
+        boolean isWithholding = !isDiskSlow
+                && canInferCommit(replicaId, progress)
+                && log.getBytesBetween(durableIndex, log.getLastIndex()) <= MAX_WITHHELD_BYTES;
+        return isWithholding ? Math.max(durableIndex, tickLastIndex) : log.getLastIndex();
+    }
+
+    /** Returns whether the leader and the member are an intact majority of a committed configuration. */
+    private boolean canInferCommit(int replicaId, Progress progress) {
+        Configuration configuration = log.getLatestConfiguration();
+        return configuration.getQuorumSize() == 2
+                && configuration.hasVoter(replicaId)
+                && log.getLatestConfigurationIndex() <= node.getCommitIndex()
+                && hasCommittedOwnTerm()
+                && progress.recoveryNonce == 0;
     }
 
     private void sendAppend(int replicaId, Progress progress, List<Entry> entries) {
         long previousIndex = progress.nextIndex - 1;
+        long conditionalCommitIndex =
+                canInferCommit(replicaId, progress) ? node.getDurability().getDurableIndex() : 0;
         RecoveryGrant grant = progress.recoveryNonce != 0 && progress.isTrusted()
                 ? new RecoveryGrant(progress.recoveryNonce, progress.recoveryIndex)
                 : null;
@@ -260,12 +292,15 @@ public final class Leader implements Role {
                         log.getTerm(previousIndex),
                         entries,
                         node.getCommitIndex(),
+                        conditionalCommitIndex,
                         node.getRetainIndex(),
                         round,
                         progress.isHeartbeatDue,
                         grant));
         progress.nextIndex += entries.size();
-        progress.sentCommitIndex = getSendableCommitIndex(progress);
+        progress.hasSentEntries |= !entries.isEmpty();
+        progress.sentCommitIndex =
+                Math.min(Math.max(node.getCommitIndex(), conditionalCommitIndex), progress.nextIndex - 1);
         progress.isHeartbeatDue = false;
     }
 
@@ -282,7 +317,7 @@ public final class Leader implements Role {
             progress.recoveryIndex = log.getLastIndex();
             progress.unconfirmedRound = ++round;
             progress.matchIndex = 0;
-            progress.durableCommitIndex = 0;
+            progress.promisedIndex = 0;
             progress.isProbing = true;
             progresses.values().forEach(member -> member.isHeartbeatDue = true);
         }

@@ -7,8 +7,11 @@ final class Progress {
 
     long matchIndex;
     long nextIndex;
-    long durableCommitIndex;
+    long promisedIndex;
+
+    /** The commit index that the member reaches from the messages sent so far. */
     long sentCommitIndex;
+
     long echoedRound;
     int silentTicks = NEVER_RESPONDED;
 
@@ -17,6 +20,11 @@ final class Progress {
 
     boolean isHeartbeatDue = true;
     boolean needsSnapshot;
+
+    /** Since the last heartbeat tick, entries were sent and entries were accepted; together they replace a heartbeat. */
+    boolean hasSentEntries;
+
+    boolean hasAcceptedEntries;
 
     /** Nonzero while the member is recovering. */
     long recoveryNonce;
@@ -32,6 +40,13 @@ final class Progress {
     /** Returns whether the member's acknowledgements count toward a quorum. */
     boolean isTrusted() {
         return unconfirmedRound == 0;
+    }
+
+    /** Ends a heartbeat period. */
+    void scheduleHeartbeat() {
+        isHeartbeatDue |= !(hasSentEntries && hasAcceptedEntries);
+        hasSentEntries = false;
+        hasAcceptedEntries = false;
     }
 
     void restartProbe(long index) {

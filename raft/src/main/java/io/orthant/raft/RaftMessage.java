@@ -10,6 +10,8 @@ public sealed interface RaftMessage {
     /**
      * Entries, a new commit index or a heartbeat.
      *
+     * @param conditionalCommitIndex the leader has fsynced the log through this index, and forms a majority with the
+     *     recipient; so an entry up to it commits when the recipient fsyncs it. Otherwise 0
      * @param retainIndex every member has the log through this index
      * @param round echoed by the follower; proves that it still followed this leader after the round began
      * @param grant present while a majority has confirmed this leader to a recovering follower
@@ -20,6 +22,7 @@ public sealed interface RaftMessage {
             long previousTerm,
             List<Entry> entries,
             long commitIndex,
+            long conditionalCommitIndex,
             long retainIndex,
             long round,
             boolean isHeartbeat,
@@ -27,7 +30,16 @@ public sealed interface RaftMessage {
             implements RaftMessage {
         public Append withoutEntries() {
             return new Append(
-                    term, previousIndex, previousTerm, List.of(), commitIndex, retainIndex, round, isHeartbeat, grant);
+                    term,
+                    previousIndex,
+                    previousTerm,
+                    List.of(),
+                    commitIndex,
+                    conditionalCommitIndex,
+                    retainIndex,
+                    round,
+                    isHeartbeat,
+                    grant);
         }
     }
 
@@ -37,9 +49,10 @@ public sealed interface RaftMessage {
     /**
      * Reports what the follower has fsynced.
      *
+     * @param promisedIndex see {@link RaftNode#getPromisedIndex}
      * @param recoveryNonce nonzero while the follower is recovering
      */
-    record AppendAccepted(long term, long matchIndex, long commitIndex, long round, long recoveryNonce)
+    record AppendAccepted(long term, long matchIndex, long promisedIndex, long round, long recoveryNonce)
             implements RaftMessage {}
 
     /** The follower lacks the entry at {@code rejectedIndex}; its log may match through {@code hintIndex}. */

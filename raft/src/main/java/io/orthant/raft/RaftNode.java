@@ -31,6 +31,12 @@ public final class RaftNode {
 
     static final int ELECTION_TICKS = 14;
 
+    /**
+     * A commit index goes to disk with the next entry, or by itself after this pause. That lets an idle group serve reads
+     * right after all its replicas restart.
+     */
+    private static final int COMMIT_WRITE_TICKS = 5;
+
     public interface Outbox {
         void send(int recipientId, RaftMessage message);
     }
@@ -40,11 +46,18 @@ public final class RaftNode {
     private final RandomGenerator random;
     private final Outbox outbox;
     private final Durability durability;
+
+    /** The stored commit index may lag behind a promised one, but the stored log does not. */
+    private final long openedLastIndex;
+
     private Role role;
     private long term;
     private int votedFor;
     private long commitIndex;
     private long retainIndex;
+
+    private int ticksSinceWrite;
+
     private StateLoss stateLoss;
     private long recoveredIndex;
     private long recoveryNonce;
@@ -65,6 +78,7 @@ public final class RaftNode {
         recoveredIndex = hardState.recoveredIndex();
         recoveryNonce = recoveredIndex == HardState.RECOVERING ? drawNonce() : 0;
         durability = new Durability(hardState, log.getLastIndex());
+        openedLastIndex = log.getLastIndex();
         role = new Follower(this);
     }
 
@@ -82,6 +96,11 @@ public final class RaftNode {
 
     public long getCommitIndex() {
         return commitIndex;
+    }
+
+    /** Returns the commit index that a read must assume of this replica. It is never below an earlier promise. */
+    public long getAttestedIndex() {
+        return Math.max(commitIndex, Math.min(openedLastIndex, log.getLastIndex()));
     }
 
     /** Returns the index through which every member is known to have the log. */
@@ -118,6 +137,7 @@ public final class RaftNode {
     }
 
     public void tick() {
+        ticksSinceWrite = Math.min(ticksSinceWrite + 1, COMMIT_WRITE_TICKS);
         role.tick();
     }
 
@@ -225,15 +245,19 @@ public final class RaftNode {
 
     /** Returns the changes to persist, or null. The owner calls {@link #finishWrite} for each, in order. */
     public @Nullable LogWrite beginWrite() {
-        return durability.isWritten(getHardState(), log.getLastIndex())
-                ? null
-                : beginFullWrite(durability.getWrittenIndex());
+        long writtenCommitIndex = durability.getWrittenState().commitIndex();
+        boolean isCommitDue =
+                writtenCommitIndex < log.getLatestConfigurationIndex() || ticksSinceWrite == COMMIT_WRITE_TICKS;
+        boolean isWritten = durability.getWrittenIndex() == log.getLastIndex()
+                && durability.getWrittenState().equals(getHardState(isCommitDue ? commitIndex : writtenCommitIndex));
+        return isWritten ? null : beginFullWrite(durability.getWrittenIndex());
     }
 
     /** Like {@link #beginWrite}, but with all entries after {@code index}, to be stored with a checkpoint at it. */
     public LogWrite beginFullWrite(long index) {
-        HardState hardState = getHardState();
+        HardState hardState = getHardState(commitIndex);
         durability.beginWrite(hardState, log.getLastIndex());
+        ticksSinceWrite = 0;
         return new LogWrite(hardState, index + 1, log.getEntries(index + 1, log.getLastIndex(), Long.MAX_VALUE));
     }
 
@@ -244,6 +268,18 @@ public final class RaftNode {
 
     Durability getDurability() {
         return durability;
+    }
+
+    /**
+     * Returns the index below which {@link #getAttestedIndex} never falls again, even after a power loss. A committed entry
+     * needs only to be in the fsynced log. A configuration needs an fsynced commit index too, since splits and moves rely
+     * on a restarted replica applying it.
+     */
+    long getPromisedIndex() {
+        long durableCommitIndex = durability.getDurableState().commitIndex();
+        return durableCommitIndex < log.getLatestConfigurationIndex()
+                ? durableCommitIndex
+                : Math.min(commitIndex, durability.getDurableIndex());
     }
 
     long getRecoveryNonce() {
@@ -348,7 +384,7 @@ public final class RaftNode {
         return log.getLatestConfiguration().hasVoter(replicaId);
     }
 
-    private HardState getHardState() {
-        return new HardState(term, votedFor, commitIndex, stateLoss, recoveredIndex);
+    private HardState getHardState(long storedCommitIndex) {
+        return new HardState(term, votedFor, storedCommitIndex, stateLoss, recoveredIndex);
     }
 }

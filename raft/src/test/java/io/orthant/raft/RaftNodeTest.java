@@ -12,27 +12,115 @@ class RaftNodeTest {
     private final TestGroup group = new TestGroup();
 
     @Test
-    void acknowledgesOnlyAfterAMajorityHasFsyncedTheCommitIndex() {
+    void acknowledgesAfterOneRoundAndOneFsyncPerReplica() {
         Leader leader = group.elect(1);
-        group.dropFilter = packet ->
-                packet.message() instanceof Append append && append.entries().isEmpty();
-        long index = group.append(leader);
-        assertThat(group.getNode(1).getCommitIndex()).isEqualTo(index);
-        assertThat(leader.getAcknowledgedIndex()).isLessThan(index);
+        int writeCount = group.copyDisk(2).size();
+        List<TestGroup.Packet> packets = new ArrayList<>();
+        group.dropFilter = packet -> !packets.add(packet);
 
-        group.dropFilter = _ -> false;
-        group.runTicks(2);
+        long index = group.append(leader);
+
         assertThat(leader.getAcknowledgedIndex()).isEqualTo(index);
+        assertThat(group.getNode(3).getCommitIndex()).isEqualTo(index);
+        assertThat(packets).hasSize(4);
+        assertThat(group.copyDisk(2)).hasSize(writeCount + 1);
     }
 
     @Test
-    void commitsWithoutTheLeadersDiskButNotWithOneDiskAlone() {
+    void restartedReplicaAttestsAnAcknowledgedEntryWhoseCommitIndexItHadNotStored() {
+        long index = group.append(group.elect(1));
+
+        group.restart(2, group.copyDisk(2), StateLoss.NONE);
+        assertThat(group.getNode(2).getCommitIndex()).isLessThan(index);
+        assertThat(group.getNode(2).getAttestedIndex()).isEqualTo(index);
+
+        group.runTicks(10);
+        assertThat(group.copyDisk(3).getLast().hardState().commitIndex()).isEqualTo(index);
+    }
+
+    @Test
+    void followerDoesNotCommitBeforeItsOwnFsync() {
+        Leader leader = group.elect(1);
+        group.stalledDiskIds.addAll(List.of(2, 3));
+
+        long index = group.append(leader);
+
+        assertThat(group.getNode(2).getLog().getLastIndex()).isEqualTo(index);
+        assertThat(group.getNode(2).getCommitIndex()).isLessThan(index);
+    }
+
+    @Test
+    void leaderWithAStalledDiskAcknowledgesAfterASecondRound() {
         Leader leader = group.elect(1);
         group.stalledDiskIds.add(1);
+        long index = group.append(leader);
+        group.dropFilter = packet ->
+                packet.message() instanceof Append append && append.entries().isEmpty();
+
+        group.runTicks(1);
+        assertThat(group.getNode(1).getCommitIndex()).isEqualTo(index);
+        assertThat(group.getNode(2).getCommitIndex()).isLessThan(index);
+        assertThat(leader.getAcknowledgedIndex()).isLessThan(index);
+
+        group.dropFilter = _ -> false;
+        group.runTicks(3);
+        assertThat(leader.getAcknowledgedIndex()).isEqualTo(index);
         assertThat(group.append(leader)).isEqualTo(leader.getAcknowledgedIndex());
 
         group.stalledDiskIds.add(2);
-        assertThat(group.append(leader)).isGreaterThan(group.getNode(1).getCommitIndex());
+        assertThat(group.append(leader)).isGreaterThan(group.getNode(3).getCommitIndex());
+    }
+
+    @Test
+    void learnerAndOneOfFourVotersDoNotInferACommit() {
+        Leader leader = group.elect(1);
+        group.restart(4, List.of(), StateLoss.NONE);
+        Configuration withLearner = TestGroup.THREE_VOTERS.withLearner("n4");
+        leader.append(withLearner, new byte[0]);
+        group.runTicks(2);
+        group.isolatedIds.addAll(List.of(2, 3));
+        assertThat(group.append(leader)).isGreaterThan(group.getNode(4).getCommitIndex());
+
+        group.isolatedIds.clear();
+        leader.append(withLearner.withVoter(withLearner.findMember(4)), new byte[0]);
+        group.runTicks(4);
+        assertThat(leader.canChangeConfiguration()).isTrue();
+        group.isolatedIds.addAll(List.of(2, 3));
+        assertThat(group.append(leader)).isGreaterThan(group.getNode(4).getCommitIndex());
+    }
+
+    @Test
+    void recoveringFollowerDoesNotInferACommitForALeaderThatItHasDeposed() {
+        Leader staleLeader = group.elect(1);
+        List<LogWrite> oldDisk = group.copyDisk(2);
+        group.isolatedIds.add(1);
+        group.append(group.elect(3));
+        group.restart(2, oldDisk, StateLoss.CERTAIN);
+        group.isolatedIds.clear();
+        group.isolatedIds.add(3);
+
+        long index = group.append(staleLeader);
+
+        assertThat(group.getNode(2).getLog().getLastIndex()).isEqualTo(index);
+        assertThat(group.getNode(2).getCommitIndex()).isLessThan(index);
+    }
+
+    @Test
+    void streamOfEntriesReplacesHeartbeats() {
+        Leader leader = group.elect(1);
+        List<Append> heartbeats = new ArrayList<>();
+        group.dropFilter =
+                packet -> packet.message() instanceof Append append && append.isHeartbeat() && !heartbeats.add(append);
+
+        for (int tick = 0; tick < 100; tick++) {
+            group.append(leader);
+            group.runTicks(1);
+        }
+        assertThat(heartbeats).isEmpty();
+
+        group.runTicks(4);
+        assertThat(heartbeats).isNotEmpty();
+        assertThat(group.getLeaderIds()).containsExactly(1);
     }
 
     @Test
@@ -121,7 +209,7 @@ class RaftNodeTest {
     @Test
     void snapshotOfAnEntryThatTheLogHoldsKeepsTheLaterEntries() {
         Leader leader = group.elect(1);
-        group.dropFilter = packet -> packet.message() instanceof AppendAccepted;
+        group.stalledDiskIds.addAll(List.of(2, 3));
         long firstIndex = group.append(leader);
         long lastIndex = group.append(leader);
 
@@ -230,6 +318,6 @@ class RaftNodeTest {
     }
 
     private static Append createAppend(long term, long previousIndex, List<Entry> entries) {
-        return new Append(term, previousIndex, 1, entries, 0, 0, 0, false, null);
+        return new Append(term, previousIndex, 1, entries, 0, 0, 0, 0, false, null);
     }
 }

@@ -2,7 +2,7 @@ package io.orthant.server.replica;
 
 /** The result of a proposal. */
 public enum Outcome {
-    /** Applied, now or earlier, and acknowledged: a majority has fsynced a commit index that covers it. */
+    /** Applied, now or earlier, and acknowledged: a majority has fsynced it and knows that it is committed. */
     DONE,
     /** Not applied: this replica does not lead the range, or has lost contact with its majority. */
     NOT_LEADER,

@@ -5,7 +5,7 @@ import io.orthant.raft.RaftMessage;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
@@ -17,9 +17,6 @@ import java.util.Map;
 final class RaftChannel {
     /** Bounds the transient copies that encoding a frame takes. */
     private static final long MAX_FRAME_BYTES = 2 << 20;
-
-    /** The unused share that may be spent at once, so that an isolated write is not delayed. */
-    private static final long BURST_NANOS = 10_000_000;
 
     interface Listener {
         /** Called before any message of the frame that proved the rollback. */
@@ -50,15 +47,10 @@ final class RaftChannel {
     private final long bootId;
     private final Map<String, Peer> peers = new HashMap<>();
     private final List<Peer> pendingPeers = new ArrayList<>();
-    private final EventLoop loop;
-    private final long nanosPerFrame;
-    private long nextFlushNanos;
-    private boolean isFlushScheduled;
+    private final Pacer pacer;
 
     RaftChannel(Environment environment, Transport transport, RollbackDetector rollbackDetector, Listener listener) {
-        loop = environment.loop();
-        nanosPerFrame = Pacing.getNanosPerRaftFrame(environment.workers());
-        nextFlushNanos = loop.getNanoTime();
+        pacer = new Pacer(environment.loop(), Pacing.forRaftFrames(environment.workers()), this::sendPendingFrames);
         this.transport = transport;
         this.rollbackDetector = rollbackDetector;
         bootId = environment.random().nextLong() | 1;
@@ -102,27 +94,9 @@ final class RaftChannel {
 
     /** Sends the queued messages at once, unless the node has used up its share of frames; they then wait for more. */
     void flush() {
-        if (isFlushScheduled || pendingPeers.isEmpty()) {
-            return;
+        if (!pendingPeers.isEmpty()) {
+            pacer.requestFlush();
         }
-        long nowNanos = loop.getNanoTime();
-        long delayNanos = nextFlushNanos - nowNanos;
-        if (delayNanos > 0) {
-            isFlushScheduled = true;
-            loop.schedule(delayNanos, () -> {
-                isFlushScheduled = false;
-                flush();
-            });
-            return;
-        }
-        nextFlushNanos = nowNanos + Math.max(delayNanos, -BURST_NANOS);
-        for (Peer peer : pendingPeers) {
-            if (!peer.envelopes.isEmpty()) {
-                sendFrame(peer);
-                nextFlushNanos += nanosPerFrame;
-            }
-        }
-        pendingPeers.clear();
     }
 
     void handleFrame(String senderNodeId, RaftFrame frame) {
@@ -140,6 +114,18 @@ final class RaftChannel {
         for (Envelope envelope : frame.envelopes()) {
             listener.onEnvelope(senderNodeId, envelope);
         }
+    }
+
+    private int sendPendingFrames() {
+        int frameCount = 0;
+        for (Peer peer : pendingPeers) {
+            if (!peer.envelopes.isEmpty()) {
+                sendFrame(peer);
+                frameCount++;
+            }
+        }
+        pendingPeers.clear();
+        return frameCount;
     }
 
     private void sendFrame(Peer peer) {

@@ -15,23 +15,17 @@ import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
 final class Replica implements LocalReplica {
-    private static final long VIEW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private record ViewWaiter(long index, long deadlineNanos, Consumer<@Nullable ReadView> callback) {}
-
     private record Leadership(Proposer proposer, MemberChange memberChange) {}
 
     private final ReplicaHost host;
@@ -40,15 +34,13 @@ final class Replica implements LocalReplica {
     private final RaftNode raft;
     private final Applier applier;
     private final ReplicaPersistence persistence;
+    private final ViewWaiters viewWaiters;
     private final LongAdder evaluationNanos = new LongAdder();
     /** Senders that the applied configuration lacks. */
     private final Map<Integer, String> senderNodeIds = new HashMap<>();
     /** Entries through this index are a replay, whose digests no other replica is waiting for. */
     private final long openedIndex;
-    /** Entries through this index are attested as if they were committed. */
-    private final long openedLastIndex;
 
-    private List<ViewWaiter> viewWaiters = new ArrayList<>();
     private @Nullable Leadership leadership;
     private ReadView announcedView;
     private int announcedLeaderId;
@@ -59,6 +51,7 @@ final class Replica implements LocalReplica {
         this.host = host;
         Environment environment = host.getEnvironment();
         loop = environment.loop();
+        viewWaiters = new ViewWaiters(loop, this);
         applier = new Applier(environment, host.getMemory().getDeltaBudget(), state, new Applier.Listener() {
             @Override
             public void onApplied(long index, RangeState.Result result) {
@@ -73,7 +66,7 @@ final class Replica implements LocalReplica {
         announcedView = applier.getView();
         rangeId = announcedView.descriptor().getRangeId();
         openedIndex = hardState.commitIndex();
-        openedLastIndex = log.getLastIndex();
+
         raft = new RaftNode(replicaId, log, hardState, environment.random(), this::sendRaftMessage);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
     }
@@ -164,9 +157,7 @@ final class Replica implements LocalReplica {
         if (isClosed || raft.isRecovering()) {
             return null;
         }
-        // A damaged last batch passes for a torn one, and may have held a commit index that no peer has heard of.
-        long index = Math.max(
-                raft.getCommitIndex(), Math.min(openedLastIndex, raft.getLog().getLastIndex()));
+        long index = raft.getAttestedIndex();
         long generation = raft.getLog().getConfigurationAt(index).generation();
         IdInterval interval = getDescriptor().interval();
         // A committed entry that is not applied yet may be a split.
@@ -187,14 +178,7 @@ final class Replica implements LocalReplica {
         // A leader acknowledges only what it has applied, so its reads need not wait for a bulk entry in progress.
         boolean isCurrent = hasAppliedOwnTerm()
                 && getCommittedGeneration() == getDescriptor().getGeneration();
-        long index = isCurrent ? minimumIndex : Math.max(minimumIndex, raft.getCommitIndex());
-        if (isClosed) {
-            callback.accept(null);
-        } else if (getAppliedIndex() >= index) {
-            callback.accept(getView());
-        } else {
-            viewWaiters.add(new ViewWaiter(index, loop.getNanoTime() + VIEW_TIMEOUT_NANOS, callback));
-        }
+        viewWaiters.awaitIndex(isCurrent ? minimumIndex : Math.max(minimumIndex, raft.getCommitIndex()), callback);
     }
 
     @Override
@@ -314,14 +298,14 @@ final class Replica implements LocalReplica {
             current.proposer().acknowledgeProposals();
             current.memberChange().advance();
         }
-        releaseViewWaiters();
+        viewWaiters.releaseWaiters();
     }
 
     void close() {
         isClosed = true;
         applier.close();
         updateLeadership();
-        releaseViewWaiters();
+        viewWaiters.releaseWaiters();
     }
 
     private static long countPayloadBytes(RaftMessage.Append append) {
@@ -390,24 +374,6 @@ final class Replica implements LocalReplica {
                     .keySet()
                     .removeIf(senderId -> view.descriptor().configuration().findMember(senderId) != null);
             host.announceChange(this);
-        }
-    }
-
-    private void releaseViewWaiters() {
-        if (viewWaiters.isEmpty()) {
-            return;
-        }
-        List<ViewWaiter> waiters = viewWaiters;
-        viewWaiters = new ArrayList<>();
-        long nowNanos = loop.getNanoTime();
-        for (ViewWaiter waiter : waiters) {
-            if (isClosed || nowNanos - waiter.deadlineNanos() > 0) {
-                waiter.callback().accept(null);
-            } else if (getAppliedIndex() >= waiter.index()) {
-                waiter.callback().accept(getView());
-            } else {
-                viewWaiters.add(waiter);
-            }
         }
     }
 

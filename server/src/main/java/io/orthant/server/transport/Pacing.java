@@ -1,24 +1,41 @@
 package io.orthant.server.transport;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.orthant.server.runtime.Workers;
-import java.util.concurrent.TimeUnit;
 
 /**
- * How long a busy sender waits per message sent before it sends its next batch. On machines of two cores a message costs
- * more than the work that it carries, so waiting for larger batches lowers latency. See journal/pacing.md.
+ * The settings of each {@link Pacer}. A message or an fsync costs more than the work that it carries, so a busy node waits
+ * for larger batches. See journal/pacing.md.
+ *
+ * @param nanosPerItem the pause that each item of a flush adds
+ * @param burstNanos the unused time that may be spent at once
  */
-public final class Pacing {
+public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
     /** Three times the event loop's cost of a message and its reply, so one sender takes a third of the loop at most. */
-    private static final long MIN_REQUEST_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final long MIN_REQUEST_NANOS = MICROSECONDS.toNanos(300);
 
-    private Pacing() {}
+    /** Half of the time after which a coordinator takes a reply for late, and half of a Raft heartbeat period. */
+    private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(50);
 
-    public static long getNanosPerRaftFrame(Workers workers) {
-        return scaleToCores(2_000, workers);
+    /** The burst covers the appends and responses that one frame of a relay causes, so those wait only at the relay. */
+    public static Pacing forRaftFrames(Workers workers) {
+        long nanosPerFrame = scaleToCores(2_000, workers);
+        return new Pacing(nanosPerFrame, 20 * nanosPerFrame, MAX_PAUSE_NANOS);
     }
 
-    public static long getNanosPerWriteFrame(Workers workers) {
-        return Math.max(MIN_REQUEST_NANOS, scaleToCores(1_500, workers));
+    /** On two cores a relay serves its cell of 15 nodes about every 35 ms. */
+    public static Pacing forWriteFrames(Workers workers) {
+        return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(2_500, workers)), 0, MAX_PAUSE_NANOS);
+    }
+
+    /**
+     * The pause of one record ends before its fsync does, so a write to one range never waits. Raft sends after an fsync,
+     * so this also batches its frames.
+     */
+    public static Pacing forLogRecords() {
+        return new Pacing(MICROSECONDS.toNanos(400), 0, MILLISECONDS.toNanos(6));
     }
 
     public static long getNanosPerReadFrame(Workers workers) {
@@ -28,6 +45,6 @@ public final class Pacing {
     /** The values were measured on two cores. They fall quickly, because a spare core takes the kernel's share. */
     private static long scaleToCores(long microsOnTwoCores, Workers workers) {
         long coreCount = Math.max(2, workers.getParallelism());
-        return TimeUnit.MICROSECONDS.toNanos(microsOnTwoCores) * 8 / (coreCount * coreCount * coreCount);
+        return MICROSECONDS.toNanos(microsOnTwoCores) * 8 / (coreCount * coreCount * coreCount);
     }
 }

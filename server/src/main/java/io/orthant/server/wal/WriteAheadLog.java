@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers.Priority;
+import io.orthant.server.transport.Pacer;
+import io.orthant.server.transport.Pacing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -12,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends records with group commit: whatever arrives during one fsync forms the next batch, which is atomic. A failed
+ * Appends records with group commit: whatever arrives during one fsync and the pause after it forms the next batch, which is atomic. A failed
  * write or fsync stops the node, because the file's content is unknown afterwards. Only the event loop may call it.
  */
 public final class WriteAheadLog {
@@ -31,6 +33,7 @@ public final class WriteAheadLog {
     private final Environment environment;
     private final Owner owner;
     private final LogFileWriter writer;
+    private final Pacer pacer;
     private final long maxFileBytes;
     private final Counter writtenBytes;
     private final io.micrometer.core.instrument.Timer batchTimer;
@@ -52,6 +55,7 @@ public final class WriteAheadLog {
         this.owner = owner;
         this.maxFileBytes = maxFileBytes;
         writer = new LogFileWriter(environment.disk(), codec);
+        pacer = new Pacer(environment.loop(), Pacing.forLogRecords(), this::writeBatch);
         fileNumber = content.nextFileNumber();
         fileStartNanos = environment.loop().getNanoTime();
         durableSequence = content.sequence();
@@ -88,10 +92,11 @@ public final class WriteAheadLog {
     private void beginBatch() {
         isWriting = true;
         writeStartNanos = environment.loop().getNanoTime();
-        environment.loop().execute(this::writeBatch);
+        pacer.requestFlush();
     }
 
-    private void writeBatch() {
+    private int writeBatch() {
+        writeStartNanos = environment.loop().getNanoTime();
         owner.prepareBatch();
         List<Record> batch = records;
         List<Runnable> batchCallbacks = callbacks;
@@ -109,6 +114,7 @@ public final class WriteAheadLog {
                 throw new UncheckedIOException("cannot write the log: " + e.getMessage(), e);
             }
         });
+        return batchCallbacks.size();
     }
 
     private void finishBatch(int byteCount, long oldestNeededFile, List<Runnable> batchCallbacks) {

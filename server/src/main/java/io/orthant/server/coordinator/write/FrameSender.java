@@ -1,11 +1,9 @@
 package io.orthant.server.coordinator.write;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.orthant.server.coordinator.write.WriteMessages.Proposal;
 import io.orthant.server.coordinator.write.WriteMessages.WriteFrame;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -22,8 +20,6 @@ import java.util.function.LongConsumer;
  * it.
  */
 final class FrameSender {
-    /** Half of the time after which a dispatcher takes a reply for late. */
-    private static final long MAX_PAUSE_NANOS = MICROSECONDS.toNanos(50_000);
 
     private record Destination(String nodeId, Lane lane) {}
 
@@ -39,16 +35,16 @@ final class FrameSender {
     private final Environment environment;
     private final Transport transport;
     private final LongConsumer unsentAttemptHandler;
+    private final Pacer pacer;
     private final Map<Destination, FrameStream> streams = new HashMap<>();
     private Map<String, List<Proposal>> pendingProposals = new LinkedHashMap<>();
-    private long nextFlushNanos;
 
     /** @param unsentAttemptHandler receives the ID of each attempt that the transport certainly did not send */
     FrameSender(Environment environment, Transport transport, LongConsumer unsentAttemptHandler) {
         this.environment = environment;
         this.transport = transport;
         this.unsentAttemptHandler = unsentAttemptHandler;
-        nextFlushNanos = environment.loop().getNanoTime();
+        pacer = new Pacer(environment.loop(), Pacing.forWriteFrames(environment.workers()), this::flushProposals);
     }
 
     void sendProposal(String nodeId, Proposal proposal) {
@@ -56,24 +52,13 @@ final class FrameSender {
             sendFrame(new Destination(nodeId, Lane.BULK), List.of(proposal));
             return;
         }
-        if (pendingProposals.isEmpty()) {
-            EventLoop loop = environment.loop();
-            long delayNanos = nextFlushNanos - loop.getNanoTime();
-            if (delayNanos > 0) {
-                loop.schedule(delayNanos, this::flushProposals);
-            } else {
-                loop.execute(this::flushProposals);
-            }
-        }
         pendingProposals.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(proposal);
+        pacer.requestFlush();
     }
 
-    private void flushProposals() {
+    private int flushProposals() {
         Map<String, List<Proposal>> proposalsByNode = pendingProposals;
         pendingProposals = new LinkedHashMap<>();
-        nextFlushNanos = environment.loop().getNanoTime()
-                + Math.min(
-                        proposalsByNode.size() * Pacing.getNanosPerWriteFrame(environment.workers()), MAX_PAUSE_NANOS);
         proposalsByNode.forEach((nodeId, proposals) -> {
             int start = 0;
             int byteCount = 0;
@@ -87,6 +72,7 @@ final class FrameSender {
                 }
             }
         });
+        return proposalsByNode.size();
     }
 
     private void sendFrame(Destination destination, List<Proposal> proposals) {

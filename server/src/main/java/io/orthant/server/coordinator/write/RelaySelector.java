@@ -4,63 +4,59 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.Route;
-import java.util.Arrays;
+import io.orthant.server.placement.policy.NodeCells;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the ranges of a large cluster into spans and names the relay of each.
+ * Names the relay of each cell of a large cluster.
  *
  * <p>A request of scattered pairs touches every range, and a message and its reply cost the sender about 100
- * microseconds. With relays, the entry node sends one message per span, and each relay serves its span for all entry
- * nodes, so their parts share frames. No node writes to more than about {@code 2 * sqrt(nodeCount)} relays.
+ * microseconds. With relays, the entry node sends one message per cell. Each relay serves the leaders in its cell for all
+ * entry nodes, so a leader gets all its parts of several requests in one frame, and replicates them together.
  */
 final class RelaySelector {
     /** Below this size a direct fan-out takes at most 3 ms, about what the extra hop would cost. */
     static final int DEFAULT_MINIMUM_NODE_COUNT = 32;
 
-    /** A shorter span saves too few messages to pay for its hop. */
-    private static final int MIN_RANGES_PER_SPAN = 8;
+    /** The middle of a cell, because the nodes at its ends coordinate counts. */
+    private static final int FIRST_CANDIDATE_INDEX = NodeCells.DEFAULT_MIN_SIZE / 2;
 
-    /** The nodes that are tried for a span before the entry node coordinates it. */
+    /** One node of each zone is tried before the entry node coordinates a part. */
     private static final int CANDIDATE_COUNT = 3;
 
     private final ClusterView view;
     private final PeerMonitor peers;
     private final int minimumNodeCount;
+    private List<NodeInfo> nodes = List.of();
+    private NodeCells cells;
 
     RelaySelector(ClusterView view, PeerMonitor peers, int minimumNodeCount) {
         this.view = view;
         this.peers = peers;
         this.minimumNodeCount = minimumNodeCount;
+        cells = createCells();
     }
 
-    /** Returns the first ID of each span, or null if a request for {@code interval} should not be relayed. */
-    long @Nullable [] getSpanFirstIds(IdInterval interval) {
-        int nodeCount = view.getNodes().size();
-        if (nodeCount < minimumNodeCount || !interval.equals(IdInterval.ALL)) {
-            return null;
+    /** Returns whether a request for {@code interval} goes through relays. Precedes {@link #selectRelay}. */
+    boolean isRelayed(IdInterval interval) {
+        if (view.getNodes().size() < minimumNodeCount || !interval.equals(IdInterval.ALL)) {
+            return false;
         }
-        List<Route> routes = view.getRoutes(interval);
-        int spanCount = Math.min(getMaxSpanCount(nodeCount), Math.ceilDiv(routes.size(), MIN_RANGES_PER_SPAN));
-        long[] firstIds = new long[spanCount];
-        Arrays.setAll(
-                firstIds,
-                index -> routes.get(index * routes.size() / spanCount)
-                        .getInterval()
-                        .firstId());
-        return firstIds;
+        if (!nodes.equals(view.getNodes())) {
+            nodes = view.getNodes();
+            cells = createCells();
+        }
+        return true;
     }
 
-    /** Returns the first candidate of a span that seems alive, or null if there is none. */
+    /** Returns the first candidate in the leader's cell that seems alive, or null if there is none. */
     @Nullable
-    String selectRelay(int spanIndex) {
-        List<NodeInfo> nodes = view.getNodes();
-        // The middle of each stride, because the first node is usually the controller and a read aggregator too.
-        int firstIndex = (2 * spanIndex + 1) * nodes.size() / (2 * getMaxSpanCount(nodes.size()));
+    String selectRelay(Route route) {
+        List<String> cell = cells.getCells().get(cells.getCellIndex(route.getPreferredNodeId()));
         for (int offset = 0; offset < CANDIDATE_COUNT; offset++) {
-            NodeInfo node = nodes.get((firstIndex + offset) % nodes.size());
-            if (node.state().isRunning()) {
+            NodeInfo node = view.findNode(cell.get((FIRST_CANDIDATE_INDEX + offset) % cell.size()));
+            if (node != null && node.state().isRunning()) {
                 if (!peers.isSuspected(node.nodeId())) {
                     return node.nodeId();
                 }
@@ -70,8 +66,8 @@ final class RelaySelector {
         return null;
     }
 
-    /** Twice the square root, because a relay works for every request and an entry node for only a few. */
-    private static int getMaxSpanCount(int nodeCount) {
-        return Math.min(nodeCount, (int) (2 * Math.sqrt(nodeCount)));
+    private NodeCells createCells() {
+        return new NodeCells(
+                nodes, NodeInfo::nodeId, NodeInfo::zone, Math.min(NodeCells.DEFAULT_MIN_SIZE, minimumNodeCount));
     }
 }

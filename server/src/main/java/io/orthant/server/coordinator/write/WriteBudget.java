@@ -12,6 +12,9 @@ final class WriteBudget {
     /** Stands for the parts and attempts of a request, and so also bounds the number of requests. */
     private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
 
+    /** A relay gets a request as one part per range. */
+    private static final int PART_OVERHEAD_BYTES = 1 << 10;
+
     /** A request occupies about twice its size, whole and in parts, so requests may fill a quarter of the heap. */
     private static final int HEAP_DIVISOR = 8;
 
@@ -40,6 +43,10 @@ final class WriteBudget {
             charge += (long) UpdateBatch.wrap(batch).countDistinctChunks() * WriteCoordinator.HEAP_BYTES_PER_CHUNK;
         }
         return charge;
+    }
+
+    static long computeRelayCharge(Operation operation) {
+        return computeCharge(operation) - REQUEST_OVERHEAD_BYTES + PART_OVERHEAD_BYTES;
     }
 
     /** Bulk requests leave half of the budget to small ones. A request above the limit is admitted once load is low. */

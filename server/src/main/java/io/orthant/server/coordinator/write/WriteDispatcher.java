@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteDispatcher {
     /** How often a request looks for late replies; most requests finish before the first check. */
-    private static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(40);
+    private static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(35);
+
+    /** Above a relay's pause plus a commit, so that a healthy relay is rarely pinged. */
+    private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(60);
 
     /** Twice the target p99 of an acknowledgement, and far below an election timeout. */
     private static final long LATE_REPLY_NANOS = MILLISECONDS.toNanos(100);
@@ -54,7 +58,7 @@ final class WriteDispatcher {
     /** A part sees two fresh probe rounds before it fails, in case its range has just recovered. */
     private static final int MIN_PROBE_ROUNDS = 2;
 
-    /** A span's relay, then a follower that can reach the leader. */
+    /** A cell's relay, then a follower that can reach the leader. */
     private static final int MAX_HOP_COUNT = 2;
 
     private final Environment environment;
@@ -110,14 +114,9 @@ final class WriteDispatcher {
         WriteRequest request = new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, callback);
         WritePart whole = request.addPart(write.interval(), write.operation(), false);
         scheduleCheck(request);
-        long[] spanFirstIds = hopCount == 0 && whole.getByteCount() <= WriteBudget.BULK_BYTES
-                ? relays.getSpanFirstIds(write.interval())
-                : null;
-        if (spanFirstIds == null) {
-            dispatchPart(whole);
-        } else {
-            cutPart(whole, spanFirstIds, (piece, index) -> piece.spanIndex = index);
-        }
+        whole.usesCellRelay =
+                hopCount == 0 && whole.getByteCount() <= WriteBudget.BULK_BYTES && relays.isRelayed(write.interval());
+        dispatchPart(whole);
     }
 
     private void dispatchPart(WritePart part) {
@@ -128,21 +127,16 @@ final class WriteDispatcher {
             failPart(part, part.cause);
             return;
         }
-        String relayNodeId = part.spanIndex != WritePart.NO_SPAN && canRelay(part.request)
-                ? relays.selectRelay(part.spanIndex)
-                : null;
+        Route route = Objects.requireNonNull(view.findRoute(part.interval.firstId()));
+        if (route.getInterval().lastId() < part.interval.lastId()) {
+            cutPart(part);
+            return;
+        }
+        String relayNodeId = part.usesCellRelay && canRelay(part.request) ? relays.selectRelay(route) : null;
         if (relayNodeId != null) {
             sendPart(part, relayNodeId, true);
             return;
         }
-        List<Route> routes = view.getRoutes(part.interval);
-        if (routes.size() > 1) {
-            long[] firstIds = getFirstIds(routes);
-            firstIds[0] = part.interval.firstId();
-            cutPart(part, firstIds, (_, _) -> {});
-            return;
-        }
-        Route route = routes.getFirst();
         if (route.leaderNodeId() == null || peers.isSuspected(route.leaderNodeId())) {
             locator.startSearch(route);
         }
@@ -176,7 +170,10 @@ final class WriteDispatcher {
         void initializePiece(WritePart piece, int index);
     }
 
-    private void cutPart(WritePart part, long[] firstIds, PieceInitializer initializer) {
+    private void cutPart(WritePart part) {
+        long[] firstIds = getFirstIds(view.getRoutes(part.interval));
+        firstIds[0] = part.interval.firstId();
+        PieceInitializer initializer = (piece, _) -> piece.usesCellRelay = part.usesCellRelay;
         if (part.getByteCount() <= WriteBudget.BULK_BYTES) {
             replacePart(part, firstIds, part.cutOperation(firstIds), initializer);
             return;
@@ -316,7 +313,7 @@ final class WriteDispatcher {
             } else {
                 piece.hasUnknownOutcome |= failure.mayApply();
                 piece.cause = failure.cause();
-                piece.allowsFollowerRelay = part.spanIndex != WritePart.NO_SPAN;
+                piece.allowsFollowerRelay = part.usesCellRelay;
             }
         });
     }
@@ -351,7 +348,9 @@ final class WriteDispatcher {
         long resendNanos = (RESEND_NANOS + part.getByteCount() * RESEND_NANOS_PER_BYTE)
                 << Math.min(part.unansweredAttemptCount - 1, MAX_BACKOFF_EXPONENT);
         if (attempt.isRelayed()) {
-            peers.pingNode(attempt.nodeId());
+            if (ageNanos > LATE_RELAY_NANOS) {
+                peers.pingNode(attempt.nodeId());
+            }
             if (peers.isSuspected(attempt.nodeId()) || ageNanos > resendNanos) {
                 retryPart(part, Cause.TIMEOUT);
             }

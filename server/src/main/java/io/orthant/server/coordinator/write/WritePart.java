@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * set), waiting for a leader, waiting for its retry timer, or being cut on a worker.
  */
 final class WritePart {
-    static final int NO_SPAN = -1;
 
     /** One transmission of a part. */
     record Attempt(long id, WritePart part, String nodeId, boolean isRelayed, long sentNanos) {}
@@ -21,8 +20,8 @@ final class WritePart {
     final IdInterval interval;
     final Operation operation;
 
-    /** The span whose relay should coordinate this part, or {@link #NO_SPAN}. */
-    int spanIndex = NO_SPAN;
+    /** Whether the relay of the leader's cell should coordinate this part. */
+    boolean usesCellRelay;
 
     /** The attempt whose reply decides the next step. Earlier ones may still be acknowledged. */
     @Nullable

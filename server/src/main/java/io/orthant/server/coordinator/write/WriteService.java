@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 final class WriteService {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteService.class);
 
-    /** How long an acknowledgement waits for the rest of its frame: about two fsync rounds. */
-    private static final long REPLY_DELAY_NANOS = MILLISECONDS.toNanos(5);
+    /** How long an acknowledgement waits for the rest of its frame: longer than a commit on a busy node. */
+    private static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(25);
 
     private final EventLoop loop;
     private final Transport transport;
@@ -106,7 +106,7 @@ final class WriteService {
         LocalReplica.WriteCallback callback = (outcome, count) -> {
             boolean isMisrouted = outcome == Outcome.NOT_LEADER || outcome == Outcome.WRONG_RANGE;
             List<ReplicaReport> reports = isMisrouted ? listReports(List.of(interval)) : List.of();
-            replies.addReply(new ReplicaReply(attemptId, outcome, count, reports));
+            replies.addReply(new ReplicaReply(attemptId, outcome, count, reports), outcome == Outcome.DONE);
         };
         LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
         if (replica == null) {
@@ -117,15 +117,17 @@ final class WriteService {
     }
 
     private void relayWrite(long attemptId, Write write, Relay relay, FrameReplies replies) {
-        long charge = WriteBudget.computeCharge(write.operation());
+        long charge = WriteBudget.computeRelayCharge(write.operation());
         if (!budget.tryReserve(charge)) {
             replies.addReply(
-                    new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)));
+                    new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)),
+                    false);
             return;
         }
         dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), result -> {
             budget.release(charge);
-            replies.addReply(new RelayReply(attemptId, result));
+            replies.addReply(
+                    new RelayReply(attemptId, result), result.failures().isEmpty());
         });
     }
 
@@ -150,26 +152,34 @@ final class WriteService {
         private List<Reply> unsentReplies = new ArrayList<>();
         private int outstandingCount;
         private EventLoop.@Nullable Timer timer;
+        private boolean isSendDue;
 
         FrameReplies(String nodeId, int proposalCount) {
             this.nodeId = nodeId;
             this.outstandingCount = proposalCount;
         }
 
-        void addReply(Reply reply) {
+        /** Only an acknowledgement waits, because the retry of a refused part delays its request. */
+        void addReply(Reply reply, boolean isAcknowledgement) {
             unsentReplies.add(reply);
-            if (--outstandingCount == 0) {
+            outstandingCount--;
+            if (isSendDue) {
+                return;
+            }
+            if (outstandingCount == 0 || !isAcknowledgement) {
+                isSendDue = true;
                 if (timer != null) {
                     timer.cancel();
                 }
-                sendReplies();
+                loop.execute(this::sendReplies);
             } else if (timer == null) {
-                timer = loop.schedule(REPLY_DELAY_NANOS, this::sendReplies);
+                timer = loop.schedule(ACKNOWLEDGEMENT_DELAY_NANOS, this::sendReplies);
             }
         }
 
         private void sendReplies() {
             timer = null;
+            isSendDue = false;
             transport.send(nodeId, Lane.REPLICATION, new WriteReplies(unsentReplies));
             unsentReplies = new ArrayList<>();
         }

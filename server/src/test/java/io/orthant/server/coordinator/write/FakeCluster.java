@@ -199,24 +199,28 @@ final class FakeCluster {
         return implementPartly(
                 ClusterView.class,
                 Map.of(
-                        "isReady", _ -> true,
-                        "getNodes", _ -> nodes,
-                        "requestRefresh", _ -> null,
+                        "isReady",
+                        _ -> true,
+                        "getNodes",
+                        _ -> nodes,
+                        "findNode",
+                        arguments -> nodes.get(Integer.parseInt(((String) arguments[0]).substring(1))),
+                        "requestRefresh",
+                        _ -> null,
                         "findRoute",
-                                arguments ->
-                                        routes.floorEntry((long) arguments[0]).getValue(),
+                        arguments -> routes.floorEntry((long) arguments[0]).getValue(),
                         "getRoutes",
-                                arguments -> {
-                                    IdInterval interval = (IdInterval) arguments[0];
-                                    return List.copyOf(routes.subMap(
-                                                    routes.floorKey(interval.firstId()), true, interval.lastId(), true)
+                        arguments -> {
+                            IdInterval interval = (IdInterval) arguments[0];
+                            return List.copyOf(
+                                    routes.subMap(routes.floorKey(interval.firstId()), true, interval.lastId(), true)
                                             .values());
-                                },
+                        },
                         "learnRoute",
-                                arguments -> {
-                                    learnRoute(routes, (RangeDescriptor) arguments[0], (String) arguments[1]);
-                                    return null;
-                                }));
+                        arguments -> {
+                            learnRoute(routes, (RangeDescriptor) arguments[0], (String) arguments[1]);
+                            return null;
+                        }));
     }
 
     private static void learnRoute(NavigableMap<Long, Route> routes, RangeDescriptor descriptor, String leaderNodeId) {

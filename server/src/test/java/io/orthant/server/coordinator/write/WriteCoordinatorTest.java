@@ -31,7 +31,7 @@ class WriteCoordinatorTest {
     private static final int NODE_COUNT = 9;
     private static final int RANGE_COUNT = 20;
 
-    /** The range at this ID has the voters n4 (its leader), n5 and n6, none of which is the first relay of a span. */
+    /** The range at this ID has the voters n4 (its leader), n5 and n6, and the relay n3. */
     private static final long TARGET_ID = 4 * RANGE_SIZE;
 
     private FakeCluster cluster;
@@ -94,7 +94,7 @@ class WriteCoordinatorTest {
     @ValueSource(booleans = {false, true})
     void writesThroughAFollowerWhenOnlyTheLinkToTheLeaderIsCut(boolean usesRelays) {
         startCluster(1, usesRelays);
-        simulation.getNetwork().cutLink(usesRelays ? "n0" : "n8", "n4");
+        simulation.getNetwork().cutLink(usesRelays ? "n3" : "n8", "n4");
 
         simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
 
@@ -160,7 +160,7 @@ class WriteCoordinatorTest {
     @Test
     void pausedRelayDelaysOneRequestBriefly() {
         startCluster(1, true);
-        cluster.machines.get("n0").findProcess().pause();
+        cluster.machines.get("n3").findProcess().pause();
 
         simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
         long firstMillis = getElapsedMillis();
