@@ -185,8 +185,11 @@ final class Dispatcher implements AutoCloseable {
         long startNanos = System.nanoTime();
         transport.send(endpoint.url, recoveryProbe, PROBE.timeout()).whenComplete((body, failure) -> {
             // The count may have become invalid, for example because its tag was dropped.
-            boolean isAnswered = failure == null || !OrthantException.from(failure).getCode().isRetryable();
-            if (isAnswered && System.nanoTime() - startNanos < getPolicy(RequestKind.COUNT).getDelayNanos() + PROBE_SLACK_NANOS) {
+            boolean isAnswered =
+                    failure == null || !OrthantException.from(failure).getCode().isRetryable();
+            if (isAnswered
+                    && System.nanoTime() - startNanos
+                            < getPolicy(RequestKind.COUNT).getDelayNanos() + PROBE_SLACK_NANOS) {
                 endpoint.clearSuspicion();
             }
         });

@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -153,6 +155,25 @@ class OrthantClientTest {
         while (client.count("a") != 7) {
             Thread.sleep(20);
         }
+    }
+
+    @Test
+    void staysAwayFromANodeThatIsReadyButCannotCount() throws Exception {
+        CountDownLatch probes = new CountDownLatch(3);
+        StubNode cutOff = startNode((exchange, body) -> {
+            probes.countDown();
+            (body.isEmpty() ? respond(200, "{}") : StubNode.PAUSED).handle(exchange, body);
+        });
+        OrthantClient client = connect(cutOff, startNode(COUNT));
+        while (client.getHedgeCount() == 0) {
+            assertThat(client.count("a")).isEqualTo(7);
+        }
+
+        while (!probes.await(20, TimeUnit.MILLISECONDS)) {
+            assertThat(client.count("a")).isEqualTo(7);
+        }
+        // The first request was hedged; the two later ones were probes, for which no caller waited.
+        assertThat(cutOff.bodies).hasSizeGreaterThanOrEqualTo(3);
     }
 
     @Test

@@ -1,14 +1,22 @@
 package io.orthant.server.coordinator.read.quorum;
 
+import io.micrometer.core.instrument.Counter;
+import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
+import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.FailureDetector;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.placement.Route;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +44,10 @@ final class EvaluatorBalancer {
     /** Moving a half of the difference would equalize two nodes, but several nodes may choose the same target. */
     private static final double GAIN = 0.3;
 
-    /** A node that has not been asked for this long has had no work from here, and is worth a try. */
+    /** A node that has not been asked for this long may have restarted, so it reports its load before it gets work. */
     private static final long STALE_NANOS = 8 * PERIOD_NANOS;
+
+    private static final Request LOAD_REQUEST = new Request.Frame(List.of(), IdInterval.ALL, false, List.of());
 
     private record NodeLoad(double busyShare, long timeNanos) {}
 
@@ -51,15 +61,20 @@ final class EvaluatorBalancer {
     }
 
     private final EventLoop loop;
+    private final RpcClient rpc;
     private final FailureDetector detector;
+    private final Counter followerCounter;
+    private final Set<String> polledNodeIds = new HashSet<>();
     private final RandomGenerator random;
     private final Map<String, NodeLoad> loadsByNodeId = new HashMap<>();
     private final Map<Long, Choice> choicesByRangeId = new HashMap<>();
 
-    EvaluatorBalancer(EventLoop loop, RandomGenerator random, FailureDetector detector) {
-        this.detector = detector;
-        this.loop = loop;
-        this.random = random;
+    EvaluatorBalancer(Environment environment, RpcClient rpc) {
+        this.rpc = rpc;
+        detector = rpc.getDetector();
+        loop = environment.loop();
+        random = environment.random();
+        followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
     }
 
     void recordResult(String nodeId, Response.FrameResult result) {
@@ -68,6 +83,9 @@ final class EvaluatorBalancer {
             Choice choice = choicesByRangeId.get(evaluation.descriptor().getRangeId());
             if (choice != null) {
                 choice.costNanos += evaluation.costNanos();
+            }
+            if (evaluation.leaderTerm() == 0) {
+                followerCounter.increment();
             }
         }
     }
@@ -98,7 +116,7 @@ final class EvaluatorBalancer {
     }
 
     private String reconsider(Route route, String leader, String current, double rangeShare, long now) {
-        if (detector.isSuspected(current)) {
+        if (detector.isSuspected(current) || findFreshLoad(current, now) == null) {
             // The round chooses a substitute, and most suspicions end within milliseconds.
             return current;
         }
@@ -129,7 +147,20 @@ final class EvaluatorBalancer {
         if (detector.isSuspected(nodeId)) {
             return 1;
         }
+        NodeLoad load = findFreshLoad(nodeId, now);
+        if (load == null && polledNodeIds.add(nodeId)) {
+            rpc.sendRequest(nodeId, LOAD_REQUEST, now + PERIOD_NANOS, response -> {
+                polledNodeIds.remove(nodeId);
+                if (response instanceof Response.FrameResult result) {
+                    recordResult(nodeId, result);
+                }
+            });
+        }
+        return load == null ? 1 : load.busyShare();
+    }
+
+    private @Nullable NodeLoad findFreshLoad(String nodeId, long now) {
         NodeLoad load = loadsByNodeId.get(nodeId);
-        return load == null || now - load.timeNanos() > STALE_NANOS ? 0 : load.busyShare();
+        return load == null || now - load.timeNanos() > STALE_NANOS ? null : load;
     }
 }

@@ -30,7 +30,7 @@ public final class QuorumReader {
         this.view = view;
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         loop = environment.loop();
-        balancer = new EvaluatorBalancer(loop, environment.random(), rpc.getDetector());
+        balancer = new EvaluatorBalancer(environment, rpc);
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");

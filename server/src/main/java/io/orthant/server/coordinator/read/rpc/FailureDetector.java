@@ -184,7 +184,7 @@ public final class FailureDetector {
             // After a pause the later probes are answered next; behind a slow network they are equally late.
             return;
         }
-        boolean isIsolatedDelay = !isOnTime && peer.wasOnTime && roundTripNanos < STOPPED_NANOS;
+        boolean isIsolatedDelay = peer.wasOnTime && roundTripNanos < STOPPED_NANOS;
         peer.wasOnTime = isOnTime;
         boolean isPenalized = peer.lastHeardNanos - peer.penaltyEndNanos < 0;
         if (isIsolatedDelay && !isPenalized) {

@@ -66,7 +66,7 @@ public final class FrameService {
             call.respond(
                     replicas.isStarted()
                             ? new Response.Refusal()
-                            : new Response.FrameResult(List.of(), List.of(), List.of(), 0));
+                            : new Response.FrameResult(List.of(), List.of(), List.of(), 1_000));
             return;
         }
         List<Attestation> attestations = new ArrayList<>(frame.targets().size());

@@ -10,7 +10,11 @@ final class WorkerLoad {
     /** Long against a task, and half of the coordinators' balancing period. */
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** A new process replays its log and compiles its code. It reports a load that falls to zero over this time. */
+    private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private final EventLoop loop;
+    private final long warmUpEndNanos;
     private final int workerCount;
     private final LongAdder busyNanos = new LongAdder();
     private long windowStartNanos;
@@ -20,6 +24,7 @@ final class WorkerLoad {
         loop = environment.loop();
         workerCount = environment.workers().getParallelism();
         windowStartNanos = loop.getNanoTime();
+        warmUpEndNanos = windowStartNanos + WARM_UP_NANOS;
     }
 
     long getNanoTime() {
@@ -44,6 +49,6 @@ final class WorkerLoad {
             busyPermille = elapsedNanos > 2 * WINDOW_NANOS ? sample : (busyPermille + sample) / 2;
             windowStartNanos += elapsedNanos;
         }
-        return busyPermille;
+        return (int) Math.max(busyPermille, Math.max(0, warmUpEndNanos - loop.getNanoTime()) * 1_000 / WARM_UP_NANOS);
     }
 }

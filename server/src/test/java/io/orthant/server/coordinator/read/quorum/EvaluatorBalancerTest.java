@@ -35,10 +35,8 @@ class EvaluatorBalancerTest {
     private final SimulatedProcess process =
             simulation.addMachine("coordinator").startProcess();
     private final Environment environment = process.getEnvironment();
-    private final List<EvaluatorBalancer> balancers = Stream.generate(() -> new EvaluatorBalancer(
-                    environment.loop(),
-                    environment.random(),
-                    new RpcClient(environment, process.getTransport()).getDetector()))
+    private final List<EvaluatorBalancer> balancers = Stream.generate(
+                    () -> new EvaluatorBalancer(environment, new RpcClient(environment, process.getTransport())))
             .limit(COORDINATOR_COUNT)
             .toList();
 
