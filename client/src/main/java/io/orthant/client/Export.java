@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -55,15 +56,18 @@ public final class Export {
 
     /** Passes the IDs to {@code action} in ascending order, in bounded memory. */
     public void forEach(LongConsumer action) {
-        for (Iterator<Roaring64NavigableMap> parts = new PartIterator(); parts.hasNext(); ) {
-            parts.next().forEach(action::accept);
-        }
+        forEachBitmap(part -> part.forEach(action::accept));
+    }
+
+    /** Passes the audience to {@code action} as one bitmap per range, in ascending order, in bounded memory. */
+    public void forEachBitmap(Consumer<Roaring64NavigableMap> action) {
+        new PartIterator().forEachRemaining(action);
     }
 
     /** Returns the whole audience, which takes at most about one bit per known user if IDs are dense. */
     public Roaring64NavigableMap toBitmap() {
         Roaring64NavigableMap audience = new Roaring64NavigableMap();
-        new PartIterator().forEachRemaining(audience::or);
+        forEachBitmap(audience::or);
         return audience;
     }
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -51,17 +52,21 @@ final class ExportLoad {
     private void runExport(boolean stalls, long endNanos) {
         long sentNanos = group.getNanos();
         try {
-            long count = stalls
-                    ? readStalledStream(endNanos)
-                    : client.export(HALF_OF_ALL_USERS.toExpression(), OPTIONS)
-                            .toBitmap()
-                            .getLongCardinality();
+            long count = stalls ? readStalledStream(endNanos) : readParts();
             answerConsumer.accept(new Answer(HALF_OF_ALL_USERS, sentNanos, group.getNanos(), count));
             recorder.recordReply(RequestKind.EXPORT, sentNanos, group.getNanos(), null);
         } catch (IOException | OrthantException exception) {
             recorder.recordReply(RequestKind.EXPORT, sentNanos, group.getNanos(), exception);
             group.sleepUntil(group.getNanos() + Schedule.toNanos(1));
         }
+    }
+
+    /** Decodes every part but keeps none, since one heap would otherwise hold the results of hundreds of clients. */
+    private long readParts() {
+        LongAdder count = new LongAdder();
+        client.export(HALF_OF_ALL_USERS.toExpression(), OPTIONS)
+                .forEachBitmap(part -> count.add(part.getLongCardinality()));
+        return count.sum();
     }
 
     /** A stalled reader uses one stream through one node, which is what could make that node's heap grow. */

@@ -31,17 +31,29 @@ final class Breakdown {
     }
 
     long countTag(TagKey key) {
+        return countTag(key, 0);
+    }
+
+    /** Returns the exact count if it is at least {@code minCount}, and otherwise an upper bound below that. */
+    long countTag(TagKey key, long minCount) {
         cost += COST_PER_TAG;
-        long[] chunkIndexes = audience.chunkIndexes;
-        if (chunkIndexes.length == 0 || !cursor.open(audience.version, key)) {
+        if (audience.chunkIndexes.length == 0 || !cursor.open(audience.version, key)) {
             return 0;
         }
+        long bound = minCount > 0 ? sumChunks(false, minCount) : 0;
+        return bound < minCount ? bound : sumChunks(true, Long.MAX_VALUE);
+    }
+
+    /** Sums the counts of the audience's chunks, or their upper bounds, until the sum reaches {@code limit}. */
+    private long sumChunks(boolean isExact, long limit) {
+        long[] chunkIndexes = audience.chunkIndexes;
         long count = 0;
-        for (int index = 0; index < chunkIndexes.length; ) {
+        for (int index = 0; index < chunkIndexes.length && count < limit; ) {
             int maxCardinality = cursor.load(chunkIndexes[index]);
-            cost += COST_PER_CHUNK + Math.min(maxCardinality / 2, MAX_COST_PER_CONTAINER);
+            cost += COST_PER_CHUNK + (isExact ? Math.min(maxCardinality / 2, MAX_COST_PER_CONTAINER) : 0);
             if (maxCardinality > 0) {
-                count += countChunk(audience.chunks.get(index++));
+                count += isExact ? countChunk(audience.chunks.get(index)) : maxCardinality;
+                index++;
             } else {
                 long next = cursor.findNextChunk(chunkIndexes[index] + 1);
                 int found = Arrays.binarySearch(chunkIndexes, index + 1, chunkIndexes.length, next);

@@ -159,6 +159,12 @@ public final class Evaluator {
      * page ends after {@code limit} tags or a few milliseconds of work.
      */
     public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit) {
+        return countTags(audience, prefix, fromTag, limit, 0);
+    }
+
+    /** Like the other, but omits the tags with a count below {@code minCount}; most of them need not be read. */
+    public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit, long minCount) {
+        long omittedBound = 0;
         List<String> tags = new ArrayList<>();
         LongStream.Builder counts = LongStream.builder();
         Iterator<TagKey> keys = audience.version.streamTags(prefix, fromTag).iterator();
@@ -166,12 +172,17 @@ public final class Evaluator {
             Breakdown breakdown = new Breakdown(audience, workspace);
             while (tags.size() < limit && breakdown.getCost() < MAX_PAGE_COST && keys.hasNext()) {
                 TagKey key = keys.next();
-                tags.add(key.toString());
-                counts.add(breakdown.countTag(key));
+                long count = breakdown.countTag(key, minCount);
+                if (count < minCount) {
+                    omittedBound = Math.max(omittedBound, count + 1);
+                } else {
+                    tags.add(key.toString());
+                    counts.add(count);
+                }
             }
         }
         return new TagCounts(
-                tags, counts.build().toArray(), keys.hasNext() ? keys.next().toString() : null);
+                tags, counts.build().toArray(), keys.hasNext() ? keys.next().toString() : null, omittedBound);
     }
 
     /** Returns the first selected IDs: at most {@code maxIds}, and no further chunk once they take {@code maxBytes}. */

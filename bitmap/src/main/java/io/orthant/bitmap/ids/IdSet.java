@@ -293,14 +293,14 @@ public final class IdSet {
         /** Adds the bits of the 1,024 {@code words}, which may all be zero. */
         public Builder addChunk(long chunkIndex, long[] words) {
             beginChunk(chunkIndex);
-            writeWords(words);
+            cardinality += IdBlockEncoder.writeWords(sink, chunkIndex, words);
             return this;
         }
 
         /** Adds the first {@code count} of {@code values}, which must be strictly ascending. */
         public Builder addChunk(long chunkIndex, char[] values, int count) {
             beginChunk(chunkIndex);
-            writeValues(values, count);
+            cardinality += IdBlockEncoder.writeValues(sink, chunkIndex, values, count);
             return this;
         }
 
@@ -315,10 +315,8 @@ public final class IdSet {
         /** Adds a chunk whose validated array or bitset is at the start of {@code payload}. */
         void addEncodedChunk(long chunkIndex, int count, byte[] payload) {
             beginChunk(chunkIndex);
-            writeHeader(count);
-            if (count < CHUNK_SIZE) {
-                sink.writeBytes(payload, 0, Math.min(count * Character.BYTES, BITSET_BYTES));
-            }
+            IdBlockEncoder.writePayload(sink, chunkIndex, count, payload);
+            cardinality += count;
         }
 
         public long getCardinality() {
@@ -339,7 +337,7 @@ public final class IdSet {
         ByteSink finishBlocks() {
             int count = pendingCount;
             pendingCount = 0;
-            writeValues(pendingValues, count);
+            cardinality += IdBlockEncoder.writeValues(sink, lastChunkIndex, pendingValues, count);
             return sink;
         }
 
@@ -357,49 +355,6 @@ public final class IdSet {
             }
             finishBlocks();
             lastChunkIndex = chunkIndex;
-        }
-
-        private void writeValues(char[] values, int count) {
-            if (count > MAX_ARRAY_CARDINALITY) {
-                long[] words = new long[WORD_COUNT];
-                for (int index = 0; index < count; index++) {
-                    words[values[index] >>> 6] |= 1L << values[index];
-                }
-                writeWords(words);
-            } else if (count > 0) {
-                writeHeader(count);
-                for (int index = 0; index < count; index++) {
-                    sink.writeChar(values[index]);
-                }
-            }
-        }
-
-        private void writeWords(long[] words) {
-            int count = 0;
-            for (int index = 0; index < WORD_COUNT; index++) {
-                count += Long.bitCount(words[index]);
-            }
-            if (count == 0) {
-                return;
-            }
-            writeHeader(count);
-            if (count <= MAX_ARRAY_CARDINALITY) {
-                for (int index = 0; index < WORD_COUNT; index++) {
-                    for (long word = words[index]; word != 0; word &= word - 1) {
-                        sink.writeChar(index * Long.SIZE + Long.numberOfTrailingZeros(word));
-                    }
-                }
-            } else if (count < CHUNK_SIZE) {
-                for (int index = 0; index < WORD_COUNT; index++) {
-                    sink.writeLong(words[index]);
-                }
-            }
-        }
-
-        private void writeHeader(int count) {
-            sink.writeVarint(lastChunkIndex);
-            sink.writeVarint(count - 1L);
-            cardinality += count;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.orthant.cli.command;
 
+import io.orthant.benchmarks.load.BulkBenchmark;
 import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.DatasetLoader;
 import io.orthant.cli.cluster.LocalCluster;
@@ -37,6 +38,11 @@ final class BenchLocalCommand implements Callable<Integer> {
     @Option(names = "--secure", description = "Uses TLS and tokens.")
     boolean isSecure;
 
+    @Option(
+            names = "--bulk",
+            description = "Times a top 20, a save and imports on the idle cluster, instead of counts.")
+    boolean isBulk;
+
     @Mixin
     BenchDatasetOptions dataset = new BenchDatasetOptions();
 
@@ -53,6 +59,9 @@ final class BenchLocalCommand implements Callable<Integer> {
                 ClientGroup group = ClientGroup.createSingle()) {
             if (!DatasetLoader.isLoaded(client)) {
                 dataset.importDataset(client, group, null, output);
+            }
+            if (isBulk) {
+                return new BulkBenchmark(client, output).measureOperations() == 0 ? 0 : 1;
             }
             return run.runBenchmark(client, group, dataset.profile.getCountsPerSecond(), output);
         }

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.BulkPacer;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.runtime.EventLoop;
@@ -21,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchSender {
     /** Hides the two fsync rounds of a batch behind the transfer and application of the others. */
-    private static final int MAX_IN_FLIGHT_COUNT = 4;
+    private static final int MAX_IN_FLIGHT_COUNT = 16;
 
     private static final long OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private record Pending(ImportBatch batch, CompletableFuture<Void> acknowledgement) {}
 
     private final WriteCoordinator writes;
+    private final BulkPacer pacer;
     private final EventLoop loop;
     private final ImportOptions options;
     private final Deque<Pending> pendingBatches = new ArrayDeque<>();
@@ -36,7 +38,7 @@ final class BatchSender {
     private long durableCount;
     private @Nullable String durablePosition;
 
-    BatchSender(WriteCoordinator writes, EventLoop loop, ImportOptions options) {
+    BatchSender(WriteCoordinator writes, BulkPacer pacer, EventLoop loop, ImportOptions options) {
         if (options.write().sequence() > Integer.MAX_VALUE) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST,
@@ -44,6 +46,7 @@ final class BatchSender {
                             + options.write().sequence());
         }
         this.writes = writes;
+        this.pacer = pacer;
         this.loop = loop;
         this.options = options;
     }
@@ -54,6 +57,7 @@ final class BatchSender {
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
         }
+        pacer.awaitTurn(BulkPacer.Kind.IMPORT_BATCH, batch.estimateCostNanos()).join();
         WriteOptions write = createWriteOptions(sentCount++);
         pendingBatches.add(new Pending(
                 batch,

@@ -17,7 +17,7 @@ final class BatchSpool implements Closeable {
     static final String FILE_PREFIX = "import-";
 
     /** Small imports never touch the disk. */
-    private static final int MAX_HEAP_BYTES = 2 * ImportBatch.TARGET_BYTES;
+    static final int MAX_HEAP_BYTES = 4 << 20;
 
     private static final UpdateBatch PLACEHOLDER = new UpdateBatch.Builder().build();
 

@@ -43,7 +43,8 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     @Override
     public void acceptBatch(ImportBatch batch) {
         try {
-            if (spool.getByteCount() > ImportBatch.TARGET_BYTES && disk.getFreeBytes() < MIN_FREE_DISK_BYTES) {
+            if (spool.getByteCount() + batch.updates().getBytes().length > BatchSpool.MAX_HEAP_BYTES
+                    && disk.getFreeBytes() < MIN_FREE_DISK_BYTES) {
                 throw new IOException("less than " + MIN_FREE_DISK_BYTES + " bytes are free");
             }
             spool.addBatch(batch);

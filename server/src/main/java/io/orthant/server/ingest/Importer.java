@@ -6,9 +6,11 @@ import io.orthant.bitmap.ids.InvalidRoaringException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.server.coordinator.read.BulkPacer;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,13 +41,15 @@ public final class Importer {
 
     private final Environment environment;
     private final WriteCoordinator writes;
+    private final BulkPacer pacer;
     private final ClusterAdmin admin;
     private final Semaphore permits;
     private final TagReplacer.Context replaceContext;
     private final AtomicLong nextImportId = new AtomicLong();
 
     /** Deletes the temporary files that a crash left behind. */
-    public Importer(Environment environment, WriteCoordinator writes, ClusterAdmin admin) {
+    public Importer(Environment environment, WriteCoordinator writes, BulkPacer pacer, ClusterAdmin admin) {
+        this.pacer = pacer;
         this.environment = environment;
         this.writes = writes;
         this.admin = admin;
@@ -67,7 +71,7 @@ public final class Importer {
      */
     public long importStream(InputStream body, ImportOptions options) {
         String tag = getValidTag(options);
-        BatchSender sender = new BatchSender(writes, environment.loop(), options);
+        BatchSender sender = new BatchSender(writes, pacer, environment.loop(), options);
         acquirePermit(options.write().timeout());
         try {
             ImportBody countedBody = new ImportBody(body);
@@ -106,7 +110,14 @@ public final class Importer {
                 requireNonBlank(content);
             }
             switch (format) {
-                case CSV, IDS -> TableImportReader.readTable(content, tag, stage);
+                case CSV, IDS ->
+                    new TableImportReader(
+                                    content,
+                                    tag,
+                                    task -> environment.workers().execute(Workers.Priority.BULK, task),
+                                    TableImportReader.BLOCK_BYTES,
+                                    stage)
+                            .readRows();
                 case ROARING32, ROARING64 ->
                     new RoaringImportReader(content, stage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);

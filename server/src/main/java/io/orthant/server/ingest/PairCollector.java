@@ -1,22 +1,26 @@
 package io.orthant.server.ingest;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
- * Groups rows by tag into batches. Updates of different tags commute, so only the order within each tag is kept: a change
- * between add and remove ends the tag's current update.
+ * Groups rows by tag into batches. A group of rows becomes all its additions, followed by the removals that no later row of
+ * the group undoes. That has the effect of the rows in their order, and lets most batches commute.
  */
 final class PairCollector {
-    /** A row takes 20 bytes here, and 2 to 5 once encoded. */
-    private static final int MAX_ROW_COUNT = ImportBatch.TARGET_BYTES / 4;
+    /** A row takes 20 bytes here, and 2 to 12 once encoded. */
+    private static final int MAX_ROW_COUNT = 1 << 17;
 
-    /** Holds about 60,000 tags of ordinary length; an input with more starts a new table at each batch. */
-    private static final int MAX_TABLE_BYTES = 8 << 20;
+    /** Holds about 25,000 tags of ordinary length. */
+    private static final int MAX_TABLE_BYTES = 2 << 20;
 
-    private final TableLayout layout;
-    private final ImportBatch.Sink sink;
+    private final List<ImportBatch> batches = new ArrayList<>();
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
     private TagTable tags = new TagTable();
     private int[] tagNumbers = new int[1024];
@@ -24,22 +28,14 @@ final class PairCollector {
     /** The ID of a removal is stored as its complement, which is negative. */
     private long[] signedIds = new long[tagNumbers.length];
 
-    private long[] groupedIds = new long[0];
     private int rowCount;
+    private boolean hasRemovalRow;
 
-    /** The rows and kinds in {@code updates}. */
-    private int encodedCount;
-
+    // The content of updates.
+    private int submittedCount;
+    private int containerCount;
     private boolean hasAdds;
     private boolean hasRemoves;
-
-    /** The last line up to which all rows have been passed to the sink. */
-    private long flushedLineNumber;
-
-    PairCollector(TableLayout layout, ImportBatch.Sink sink) {
-        this.layout = layout;
-        this.sink = sink;
-    }
 
     /**
      * Returns a number for the next call of {@link #addRow}.
@@ -50,51 +46,49 @@ final class PairCollector {
         return tags.internTag(buffer, start, end);
     }
 
-    void addRow(Kind kind, int tagNumber, long userId, long lineNumber) {
+    void addRow(Kind kind, int tagNumber, long userId) {
         if (rowCount == tagNumbers.length) {
             tagNumbers = Arrays.copyOf(tagNumbers, rowCount * 2);
             signedIds = Arrays.copyOf(signedIds, rowCount * 2);
         }
         tagNumbers[rowCount] = tagNumber;
         signedIds[rowCount] = kind == Kind.ADD ? userId : ~userId;
+        hasRemovalRow |= kind != Kind.ADD;
         if (++rowCount == MAX_ROW_COUNT || tags.getByteCount() > MAX_TABLE_BYTES) {
-            flushRows(lineNumber);
+            encodeRows();
         }
     }
 
-    /** Makes {@code tag} known even if no row follows. */
-    void declareTag(String tag) {
-        updates.append(Kind.ADD, tag);
-        hasAdds = true;
+    /** Returns the batches of all rows, without their end positions. */
+    List<ImportBatch> finishBatches() {
+        encodeRows();
+        if (!updates.isEmpty()) {
+            finishBatch();
+        }
+        return batches;
     }
 
-    /** Passes all rows, the last of which is in {@code lineNumber}, to the sink. */
-    void flushRows(long lineNumber) {
-        int[] ends = groupRowsByTag();
-        int start = 0;
-        for (int tagNumber = 0; tagNumber < ends.length; tagNumber++) {
-            while (start < ends[tagNumber]) {
-                if (updates.getByteCount() > ImportBatch.TARGET_BYTES) {
-                    sendBatch();
-                }
-                start = appendUpdate(tags.getUtf8Name(tagNumber), start, ends[tagNumber]);
+    private void encodeRows() {
+        long[] groupedIds = new long[rowCount];
+        int[] ends = groupRowsByTag(groupedIds);
+        for (Kind kind : hasRemovalRow ? List.of(Kind.ADD, Kind.REMOVE) : List.of(Kind.ADD)) {
+            for (int tagNumber = 0; tagNumber < ends.length; tagNumber++) {
+                int start = tagNumber == 0 ? 0 : ends[tagNumber - 1];
+                int count = kind == Kind.ADD
+                        ? selectAdditions(groupedIds, start, ends[tagNumber])
+                        : selectRemovals(groupedIds, start, ends[tagNumber]);
+                appendIds(kind, tags.getUtf8Name(tagNumber), count);
             }
         }
-        flushedLineNumber = lineNumber;
-        if (!updates.isEmpty()) {
-            sendBatch();
-        }
+        // The last batch also counts the rows of earlier ones, so the total of a partial import is a lower bound.
+        submittedCount += rowCount;
         rowCount = 0;
-        if (tags.getByteCount() > MAX_TABLE_BYTES) {
-            tags = new TagTable();
-        }
+        hasRemovalRow = false;
+        tags = new TagTable();
     }
 
     /** Fills {@code groupedIds} by a stable counting sort, and returns where each tag's rows end in it. */
-    private int[] groupRowsByTag() {
-        if (groupedIds.length < rowCount) {
-            groupedIds = new long[rowCount];
-        }
+    private int[] groupRowsByTag(long[] groupedIds) {
         int[] offsets = new int[tags.getTagCount()];
         for (int row = 0; row < rowCount; row++) {
             offsets[tagNumbers[row]]++;
@@ -110,25 +104,57 @@ final class PairCollector {
         return offsets;
     }
 
-    /** Encodes the rows from {@code start} that have the same kind, and returns where they end. */
-    private int appendUpdate(byte[] utf8Tag, int start, int end) {
-        boolean isAdd = groupedIds[start] >= 0;
-        // The rows have left signedIds, so it serves as scratch space.
+    /** Copies a tag's added IDs to {@code signedIds}, which the rows have left, and returns their count. */
+    private int selectAdditions(long[] groupedIds, int start, int end) {
         int count = 0;
-        for (; start + count < end && (groupedIds[start + count] >= 0) == isAdd; count++) {
-            signedIds[count] = isAdd ? groupedIds[start + count] : ~groupedIds[start + count];
+        for (int row = start; row < end; row++) {
+            signedIds[count] = groupedIds[row];
+            count += groupedIds[row] >= 0 ? 1 : 0;
         }
-        updates.append(isAdd ? Kind.ADD : Kind.REMOVE, utf8Tag, signedIds, count);
-        encodedCount += count;
-        hasAdds |= isAdd;
-        hasRemoves |= !isAdd;
-        return start + count;
+        return count;
     }
 
-    private void sendBatch() {
-        sink.acceptBatch(new ImportBatch(
-                updates.build(), encodedCount, hasAdds, hasRemoves, layout.describeRow(flushedLineNumber)));
-        encodedCount = 0;
+    /** Like {@link #selectAdditions}, for the IDs whose last row is a removal. */
+    private int selectRemovals(long[] groupedIds, int start, int end) {
+        Set<Long> removedIds = new HashSet<>();
+        for (int row = start; row < end; row++) {
+            if (groupedIds[row] < 0) {
+                removedIds.add(~groupedIds[row]);
+            } else {
+                removedIds.remove(groupedIds[row]);
+            }
+        }
+        int count = 0;
+        for (long userId : removedIds) {
+            signedIds[count++] = userId;
+        }
+        return count;
+    }
+
+    /** Encodes the first {@code count} of {@code signedIds}, in as many batches as their containers need. */
+    private void appendIds(Kind kind, byte[] utf8Tag, int count) {
+        Arrays.sort(signedIds, 0, count);
+        for (int remainingCount = count; remainingCount > 0; ) {
+            if (ImportBatch.isFull(updates.getByteCount(), containerCount, updates.getPairCount())) {
+                finishBatch();
+            }
+            int length = 1;
+            containerCount++;
+            for (; length < remainingCount && containerCount < ImportBatch.MAX_CONTAINER_COUNT; length++) {
+                containerCount += (signedIds[length] ^ signedIds[length - 1]) >>> IdInterval.CHUNK_BITS == 0 ? 0 : 1;
+            }
+            updates.append(kind, utf8Tag, signedIds, length);
+            hasAdds |= kind == Kind.ADD;
+            hasRemoves |= kind == Kind.REMOVE;
+            remainingCount -= length;
+            System.arraycopy(signedIds, length, signedIds, 0, remainingCount);
+        }
+    }
+
+    private void finishBatch() {
+        batches.add(new ImportBatch(updates.build(), submittedCount, hasAdds, hasRemoves, ""));
+        submittedCount = 0;
+        containerCount = 0;
         hasAdds = false;
         hasRemoves = false;
     }

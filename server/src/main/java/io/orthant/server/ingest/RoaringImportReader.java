@@ -25,6 +25,7 @@ final class RoaringImportReader {
     private final IdSet.Builder ids = new IdSet.Builder();
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
     private long entryNumber;
+    private int containerCount;
 
     RoaringImportReader(InputStream input, ImportBatch.Sink sink) {
         this.input = input;
@@ -67,8 +68,11 @@ final class RoaringImportReader {
         boolean hasMore;
         do {
             hasMore = reader.readChunk(ids);
-            boolean isFull = updates.getByteCount() + ids.getByteCount() >= ImportBatch.TARGET_BYTES
-                    || updates.getPairCount() + ids.getCardinality() >= ImportBatch.MAX_PAIR_COUNT;
+            containerCount += hasMore ? 1 : 0;
+            boolean isFull = ImportBatch.isFull(
+                    updates.getByteCount() + ids.getByteCount(),
+                    containerCount,
+                    updates.getPairCount() + ids.getCardinality());
             if (isFull || !hasMore) {
                 updates.append(Kind.ADD, tag, ids.build());
             }
@@ -89,6 +93,7 @@ final class RoaringImportReader {
 
     private void flushBatch() {
         UpdateBatch batch = updates.build();
+        containerCount = 0;
         String position = "byte " + reader.getByteOffset() + (entryNumber > 0 ? " of bundle entry " + entryNumber : "");
         sink.acceptBatch(new ImportBatch(batch, batch.getPairCount(), true, false, position));
     }

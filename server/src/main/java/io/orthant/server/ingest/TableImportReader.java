@@ -2,268 +2,164 @@ package io.orthant.server.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.ids.UpdateBatch.Kind;
-import java.io.BufferedReader;
+import io.orthant.bitmap.ids.UpdateBatch;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.Reader;
 import java.io.SequenceInputStream;
-import java.io.UncheckedIOException;
-import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV rows or a plain ID list, in UTF-8, into batches. Only blank rows and titles above the header are skipped. */
-public final class TableImportReader extends AbstractBaseCsvCallbackHandler<Boolean> {
+/**
+ * Reads CSV rows or a plain ID list into batches. Only blank rows and titles above the header are skipped.
+ *
+ * <p>The input is cut at line ends into blocks that are parsed in parallel. A line end may lie inside a quoted field; the
+ * next block is then parsed again, from the start of that row.
+ */
+public final class TableImportReader {
+    /** About 10 ms of parsing. With the start of a line from the previous block, it fits the collector's smallest region. */
+    static final int BLOCK_BYTES = 1000 << 10;
+
+    /** Four parsers outpace the replicas, and their blocks fit the memory of one import. */
+    private static final int MAX_PENDING_BLOCK_COUNT = 4;
+
+    /** Holds a field of the maximum length in any script. */
+    private static final int MAX_ROW_BYTES = 4 << 20;
+
     /** Enough for titles, the header and many rows. */
     private static final int SAMPLE_BYTES = 32 << 10;
 
-    /**
-     * Appended as a last line. The parser closes an open quote silently at the end of the input, which would hide every
-     * row after it; that also hides this marker, a Unicode noncharacter.
-     */
-    static final char END_MARKER = '\uFFFF';
+    private record Block(byte[] bytes, int length, CompletableFuture<TableBlockParser.Result> result) {}
 
-    /** What the decoder substitutes for bytes that are not UTF-8. Finding it in a field gives the exact line. */
-    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-
-    private static final String NOT_UTF8 = "is not valid UTF-8; save the file as UTF-8";
-    private static final char BYTE_ORDER_MARK = '\uFEFF';
-
-    /** Any number of this many digits fits a long, and needs no overflow check. */
-    private static final int SAFE_DIGIT_COUNT = 18;
-
-    /** An integer that passed through a floating-point column and is short enough to have stayed exact. */
-    private static final Pattern EXACT_DECIMAL = Pattern.compile("[0-9]{1,15}\\.0");
-
-    private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+");
-
-    private final TableLayout layout;
     private final @Nullable String tagParameter;
-    private final char[] tagParameterChars;
-    private final PairCollector collector;
+    private final Executor executor;
+    private final int blockBytes;
+    private final ImportBatch.Sink sink;
+    private final TableLayout layout;
+    private final InputStream rows;
+    private final Deque<Block> pendingBlocks = new ArrayDeque<>();
 
-    private long userId;
-    private String userIdText = "";
-    private int tagNumber;
-    private String op = "";
-    private @Nullable String rowError;
-    private boolean isBlank;
-    private boolean isEndMarker;
+    /** The start of a row whose quoted field continues in the oldest pending block. */
+    private byte[] openRow = {};
 
-    private TableImportReader(TableLayout layout, @Nullable String tagParameter, ImportBatch.Sink sink) {
-        this.layout = layout;
+    /** The lines whose rows have all been passed to the sink. */
+    private long lineCount;
+
+    private boolean hasSentBatch;
+
+    /** Reads the header. {@code tagParameter} is the tag of all rows, or null if a column names it. */
+    TableImportReader(
+            InputStream input, @Nullable String tagParameter, Executor executor, int blockBytes, ImportBatch.Sink sink)
+            throws IOException {
         this.tagParameter = tagParameter;
-        tagParameterChars = tagParameter == null ? new char[0] : tagParameter.toCharArray();
-        collector = new PairCollector(layout, sink);
-    }
-
-    /** @param tag the tag of all rows, or null if a column names it */
-    static void readTable(InputStream input, @Nullable String tag, ImportBatch.Sink sink) throws IOException {
+        this.executor = executor;
+        this.blockBytes = blockBytes;
+        this.sink = sink;
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
-        TableLayout layout = findLayout(sample, tag != null);
-        List<InputStream> pieces = List.of(
-                new ByteArrayInputStream(sample), input, new ByteArrayInputStream(("\n" + END_MARKER).getBytes(UTF_8)));
-        BufferedReader reader = new BufferedReader(
-                new InputStreamReader(new SequenceInputStream(Collections.enumeration(pieces)), UTF_8));
-        for (int index = 0; index < layout.headerLineCount(); index++) {
-            // findLayout saw the start of the last of these lines, but not always its end.
-            skipLine(reader);
-        }
-        new TableImportReader(layout, tag, sink)
-                .readRows(layout.isSingleLine() ? new SingleLineReader(reader) : reader);
+        layout = findLayout(sample, tagParameter != null);
+        // findLayout saw the start of the last header line, but not always its end.
+        InputStream whole = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
+        lineCount = layout.headerLineCount();
+        skipLines(whole, lineCount);
+        rows = layout.isSingleLine() ? new SingleLineInput(whole) : whole;
     }
 
-    private static void skipLine(BufferedReader reader) throws IOException {
-        int character;
-        do {
-            character = reader.read();
-        } while (character >= 0 && character != '\n' && character != '\r');
-        reader.mark(1);
-        if (character == '\r' && reader.read() != '\n') {
-            reader.reset();
-        }
-    }
-
-    private void readRows(Reader reader) throws IOException {
-        if (tagParameter != null && layout.opColumn() == TableLayout.ABSENT) {
-            collector.declareTag(tagParameter);
-        }
-        long lineNumber = 0;
-        boolean hasEnded = false;
-        try {
-            for (Boolean _ : layout.createReaderBuilder().build(this, reader)) {
-                lineNumber = getLineNumber();
-                hasEnded = isEndMarker;
-                if (rowError != null) {
-                    throw createRowError(lineNumber, rowError);
-                }
-                if (!isBlank) {
-                    collectRow(lineNumber);
-                }
+    void readRows() throws IOException {
+        byte[] partialLine = {};
+        for (boolean isAtEnd = false; !isAtEnd; ) {
+            byte[] bytes = Arrays.copyOf(partialLine, partialLine.length + blockBytes);
+            int filledLength = partialLine.length + rows.readNBytes(bytes, partialLine.length, blockBytes);
+            isAtEnd = filledLength < bytes.length;
+            int length = isAtEnd ? filledLength : findLastLineStart(bytes);
+            partialLine = Arrays.copyOfRange(bytes, length, filledLength);
+            pendingBlocks.add(
+                    new Block(bytes, length, CompletableFuture.supplyAsync(() -> parseBlock(bytes, length), executor)));
+            boolean isOversized = partialLine.length > MAX_ROW_BYTES;
+            while (pendingBlocks.size() >= (isAtEnd || isOversized ? 1 : MAX_PENDING_BLOCK_COUNT)) {
+                finishOldestBlock();
             }
-        } catch (CsvParseException e) {
-            Throwable cause = e.getCause();
-            if (cause instanceof Error error) {
-                throw error;
-            }
-            throw createRowError(
-                    getLineNumber(),
-                    "malformed quoting or an oversized field: " + (cause == null ? e : cause).getMessage());
-        } catch (UncheckedIOException e) {
-            throw Objects.requireNonNull(e.getCause());
-        }
-        if (!hasEnded) {
-            throw createRowError(lineNumber, "a quote is opened and never closed");
-        }
-        collector.flushRows(lineNumber - 1);
-    }
-
-    private long getLineNumber() {
-        return layout.headerLineCount() + getStartingLineNumber();
-    }
-
-    @Override
-    protected void handleBegin(long startingLineNumber) {
-        userId = -1;
-        userIdText = "";
-        tagNumber = -1;
-        op = "";
-        rowError = null;
-        isBlank = true;
-        isEndMarker = false;
-    }
-
-    @Override
-    protected void handleField(int column, char[] buffer, int offset, int length, boolean isQuoted) {
-        int start = offset;
-        int end = offset + length;
-        if (length > 0 && buffer[end - 1] == END_MARKER) {
-            isEndMarker = column == 0 && length == 1 && !isQuoted;
-            if (isEndMarker) {
-                return;
-            }
-            if (isQuoted) {
-                rowError = "a quote is opened and never closed";
+            if (isOversized) {
+                throw createRowError("the row is longer than " + MAX_ROW_BYTES + " bytes");
             }
         }
-        while (start < end && isPadding(buffer[start])) {
-            start++;
+        if (openRow.length > 0) {
+            throw createRowError("a quote is opened and never closed");
         }
-        while (start < end && isPadding(buffer[end - 1])) {
-            end--;
-        }
-        if (start == end) {
-            return;
-        }
-        isBlank = false;
-        if (column == layout.userIdColumn()) {
-            userId = parseDigits(buffer, start, end);
-            userIdText = userId < 0 ? new String(buffer, start, end - start) : "";
-        } else if (column == layout.tagColumn()) {
-            readTag(buffer, start, end);
-        } else if (column == layout.opColumn()) {
-            op = new String(buffer, start, end - start);
-        } else if (column >= layout.columnCount() && rowError == null) {
-            rowError = "field " + (column + 1) + ", " + TagNames.describe(new String(buffer, start, end - start))
-                    + (layout.headerLineCount() == 0
-                            ? ", is unexpected: without a header that names user_id, each line holds one ID"
-                            : ", has no column in the header; quote values that contain the separator");
+        if (!hasSentBatch && tagParameter != null && layout.opColumn() == TableLayout.ABSENT) {
+            UpdateBatch creation = new UpdateBatch.Builder()
+                    .append(UpdateBatch.Kind.ADD, tagParameter)
+                    .build();
+            sink.acceptBatch(new ImportBatch(creation, 0, true, false, layout.describeRow(lineCount)));
         }
     }
 
-    @Override
-    protected Boolean buildRecord() {
-        return true;
+    private TableBlockParser.Result parseBlock(byte[] bytes, int length) {
+        return new TableBlockParser(layout, tagParameter).parseBlock(bytes, length);
     }
 
-    private void collectRow(long lineNumber) throws InvalidImportException {
-        long rowUserId = userId >= 0 ? userId : parseUnusualUserId(lineNumber);
-        Kind kind;
-        if (layout.opColumn() == TableLayout.ABSENT || op.equalsIgnoreCase("add")) {
-            kind = Kind.ADD;
-        } else if (op.equalsIgnoreCase("remove")) {
-            kind = Kind.REMOVE;
-        } else {
-            throw createRowError(lineNumber, "op is " + TagNames.describe(op) + "; expected add or remove");
+    private void finishOldestBlock() throws IOException {
+        Block block = pendingBlocks.remove();
+        TableBlockParser.Result result = block.result().join();
+        byte[] bytes = block.bytes();
+        int length = block.length();
+        if (openRow.length > 0) {
+            length += openRow.length;
+            bytes = Arrays.copyOf(openRow, length);
+            System.arraycopy(block.bytes(), 0, bytes, openRow.length, block.length());
+            result = parseBlock(bytes, length);
         }
-        if (tagParameter != null) {
-            tagNumber = collector.internTag(tagParameterChars, 0, tagParameterChars.length);
-        } else if (tagNumber < 0) {
-            throw createRowError(lineNumber, "tag name is empty");
+        List<ImportBatch> batches = result.batches();
+        for (int index = 0; index < batches.size(); index++) {
+            // A block's batches are ordered by tag, so only the last one completes its lines.
+            long endLine = lineCount + (index + 1 == batches.size() ? result.lineCount() : 0);
+            sink.acceptBatch(batches.get(index).withEndPosition(layout.describeRow(endLine)));
+            hasSentBatch = true;
         }
-        collector.addRow(kind, tagNumber, rowUserId, lineNumber);
+        lineCount += result.lineCount();
+        if (result.error() != null) {
+            throw createRowError(result.error());
+        }
+        openRow = new byte[0];
+        if (result.hasOpenQuote()) {
+            InputStream lines = new ByteArrayInputStream(bytes, 0, length);
+            skipLines(lines, result.lineCount());
+            openRow = lines.readAllBytes();
+        }
+        if (openRow.length > MAX_ROW_BYTES) {
+            throw createRowError("a quote is opened and not closed within " + MAX_ROW_BYTES + " bytes");
+        }
     }
 
-    private void readTag(char[] buffer, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (buffer[index] == REPLACEMENT_CHARACTER) {
-                rowError = "tag " + TagNames.describe(new String(buffer, start, end - start)) + " " + NOT_UTF8;
-                return;
+    /** Returns the offset after the last line end. A carriage return in the last byte may be half of one. */
+    private static int findLastLineStart(byte[] bytes) {
+        int start = bytes[bytes.length - 1] == '\r' ? bytes.length - 1 : bytes.length;
+        while (start > 0 && bytes[start - 1] != '\n' && bytes[start - 1] != '\r') {
+            start--;
+        }
+        return start;
+    }
+
+    private static void skipLines(InputStream input, long count) throws IOException {
+        for (long index = 0; index < count; index++) {
+            int next;
+            do {
+                next = input.read();
+            } while (next >= 0 && next != '\n' && next != '\r');
+            input.mark(1);
+            if (next == '\r' && input.read() != '\n') {
+                input.reset();
             }
         }
-        try {
-            tagNumber = collector.internTag(buffer, start, end);
-        } catch (IllegalArgumentException e) {
-            rowError = rowError == null ? e.getMessage() : rowError;
-        }
     }
 
-    /** Returns the value of a short run of ASCII digits, or -1 for anything else. */
-    private static long parseDigits(char[] buffer, int start, int end) {
-        if (end - start > SAFE_DIGIT_COUNT) {
-            return -1;
-        }
-        long value = 0;
-        for (int index = start; index < end; index++) {
-            int digit = buffer[index] - '0';
-            if (digit < 0 || digit > 9) {
-                return -1;
-            }
-            value = value * 10 + digit;
-        }
-        return value;
-    }
-
-    private long parseUnusualUserId(long lineNumber) throws InvalidImportException {
-        if (userIdText.isEmpty()) {
-            throw createRowError(lineNumber, "user_id is empty");
-        }
-
-        if (EXACT_DECIMAL.matcher(userIdText).matches()) {
-            return Long.parseLong(userIdText, 0, userIdText.length() - ".0".length(), 10);
-        }
-        String cause = "is not a non-negative integer in plain digits";
-        if (userIdText.chars().allMatch(character -> character >= '0' && character <= '9')) {
-            try {
-                return Long.parseLong(userIdText);
-            } catch (NumberFormatException e) {
-                cause = "is above the largest ID, " + Long.MAX_VALUE;
-            }
-        } else if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            cause = NOT_UTF8;
-        } else if (SCIENTIFIC.matcher(userIdText).matches()) {
-            cause = "is in scientific notation, so a spreadsheet has probably dropped digits;"
-                    + " export the IDs again from their source, with the column formatted as text";
-        }
-        throw createRowError(lineNumber, "user_id " + TagNames.describe(userIdText) + " " + cause);
-    }
-
-    private InvalidImportException createRowError(long lineNumber, String cause) {
-        return new InvalidImportException(layout.describeRow(lineNumber) + ": " + cause);
-    }
-
-    private static boolean isPadding(char character) {
-        return character == ' '
-                || character == '\t'
-                || (character > '~' && (Character.isSpaceChar(character) || character == BYTE_ORDER_MARK));
+    private InvalidImportException createRowError(String cause) {
+        return new InvalidImportException(layout.describeRow(lineCount + 1) + ": " + cause);
     }
 
     /** Reads the start of a table, and returns whether it is valid and has no op column, so that it only adds. */
@@ -277,6 +173,7 @@ public final class TableImportReader extends AbstractBaseCsvCallbackHandler<Bool
 
     private static TableLayout findLayout(byte[] sample, boolean hasTagParameter) throws InvalidImportException {
         return TableLayout.findLayout(
-                new String(sample, UTF_8).replaceFirst("^" + BYTE_ORDER_MARK + "+", ""), hasTagParameter);
+                new String(sample, UTF_8).replaceFirst("^" + TableBlockParser.BYTE_ORDER_MARK + "+", ""),
+                hasTagParameter);
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     /** A group up to this weight fits the memory that every import has; a larger one takes the node's lock. */
-    private static final int UNLOCKED_WEIGHT = 2 * ImportBatch.TARGET_BYTES;
+    private static final int UNLOCKED_WEIGHT = 4 << 20;
 
     /** The node's services and limits, which all replacements share. */
     record Context(WriteCoordinator writes, ClusterAdmin admin, Lock largeGroupLock, long heapBytes) {}

@@ -150,7 +150,8 @@ public final class Node implements AutoCloseable {
                 core.getQueries(),
                 core.getWrites(),
                 options.backupDirectory());
-        Importer importer = new Importer(environment, core.getWrites(), core.getAdmin());
+        Importer importer =
+                new Importer(environment, core.getWrites(), core.getQueries().getBulkPacer(), core.getAdmin());
         transport.listen(addresses.nodeBind());
         loop.execute(() -> {
             core.start();

@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
@@ -138,6 +140,62 @@ class ImportReadersTest {
         assertThat(readTable(text.toString().getBytes(UTF_8), null)).isEqualTo(expected);
     }
 
+    @Property(tries = 1500)
+    void resultDoesNotDependOnTheBlockBounds(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> lineEnds = List.of("\n", "\r\n", "\r", "\n\n");
+        List<String> notes = List.of("", "é", "5\" disk", "\"a\n1,b,add,\r\nc\"", " \"\"\"\r\"\"\" ", "\"\n\n\"");
+        StringBuilder text = new StringBuilder("Title\r\nuser_id,tag,op,note\n");
+        for (int row = random.nextInt(20); row > 0; row--) {
+            text.append(random.nextInt(5))
+                    .append(random.nextBoolean() ? ",a" : ",\"é\"")
+                    .append(random.nextBoolean() ? ",add," : ",remove,")
+                    .append(notes.get(random.nextInt(notes.size())))
+                    .append(lineEnds.get(random.nextInt(lineEnds.size())));
+        }
+        if (random.nextBoolean()) {
+            text.insert(
+                    random.nextInt(text.indexOf("note\n") + "note\n".length(), text.length() + 1),
+                    "\"\n,x".charAt(random.nextInt(4)));
+        }
+        byte[] bytes = text.toString().getBytes(UTF_8);
+
+        assertThat(readTableOrError(bytes, random.nextInt(1, 60))).isEqualTo(readTableOrError(bytes, bytes.length + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2,b,\"", "2,b,", "2,b,\"\n"})
+    void refusesAnEndlessRowWithItsLine(String rowStart) {
+        byte[] bytes = ("user_id,tag,note\n1,a,\n" + rowStart
+                        + (rowStart.endsWith("\n") ? "x\n" : "xx").repeat(4 << 20))
+                .getBytes(UTF_8);
+        assertThatThrownBy(() -> readTable(bytes, null)).hasMessageStartingWith("line 3: ");
+    }
+
+    @Test
+    void limitsTheContainersOfABatch() throws IOException {
+        int idCount = 3 * ImportBatch.MAX_CONTAINER_COUNT + 1;
+        StringBuilder text = new StringBuilder();
+        for (long index = 0; index < idCount; index++) {
+            text.append(index << 16).append('\n');
+        }
+        List<ImportBatch> batches = new ArrayList<>();
+        new TableImportReader(
+                        openContent(text.toString().getBytes(UTF_8)),
+                        "a",
+                        Runnable::run,
+                        TableImportReader.BLOCK_BYTES,
+                        batches::add)
+                .readRows();
+
+        assertThat(batches)
+                .extracting(batch -> batch.updates().getPairCount())
+                .containsExactly(16_384L, 16_384L, 16_384L, 1L);
+        assertThat(batches)
+                .extracting(ImportBatch::endPosition)
+                .containsExactly("line 0", "line 0", "line 0", "line " + idCount);
+    }
+
     @Test
     void readsEveryGzipMemberAndRefusesADamagedOne() throws IOException {
         ByteArrayOutputStream members = new ByteArrayOutputStream();
@@ -207,8 +265,28 @@ class ImportReadersTest {
     }
 
     private static Map<String, Set<Long>> readTable(byte[] bytes, String tag) throws IOException {
+        return readTable(bytes, tag, TableImportReader.BLOCK_BYTES);
+    }
+
+    /** Returns the members of the tags, or the message of the error. */
+    private static Object readTableOrError(byte[] bytes, int blockBytes) throws IOException {
+        try {
+            return readTable(bytes, null, blockBytes);
+        } catch (InvalidImportException e) {
+            // The rest of FastCSV's message counts lines from the start of the block.
+            return e.getMessage().replaceFirst("(?s)(malformed quoting).*", "$1");
+        }
+    }
+
+    private static Map<String, Set<Long>> readTable(byte[] bytes, String tag, int blockBytes) throws IOException {
         Map<String, Set<Long>> tags = new HashMap<>();
-        TableImportReader.readTable(openContent(bytes), tag, batch -> applyBatch(batch, tags));
+        new TableImportReader(
+                        openContent(bytes),
+                        tag,
+                        ForkJoinPool.commonPool(),
+                        blockBytes,
+                        batch -> applyBatch(batch, tags))
+                .readRows();
         return tags;
     }
 

@@ -1,6 +1,5 @@
 package io.orthant.testkit.writes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.benchmarks.workload.DataGenerator;
@@ -16,11 +15,9 @@ import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.server.backup.BackupSummary;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures each way into and out of a nine-node cluster with the data of the {@code local} profile, and checks the counts.
+ * Measures Kafka ingest, backup and restore on a nine-node cluster with the data of the {@code local} profile, and checks the counts.
  * Not part of the test suite; run it with {@code mvn -pl testkit -am test -Dtest=IngestBenchmark}. It needs 60 GB of
  * disk; {@code -Dusers=N} scales the data down.
  */
@@ -56,18 +53,6 @@ class IngestBenchmark {
 
     @TempDir
     private Path directory;
-
-    @Test
-    void measureImports() throws Exception {
-        try (LocalCluster cluster = startCluster("source", 9);
-                OrthantClient client = connect(cluster)) {
-            measureFirstLoad(client);
-            for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
-                measureRoaringImport(client, "roaring" + repetition);
-                measureCsvImport(client, repetition);
-            }
-        }
-    }
 
     @Test
     void measureKafka() throws Exception {
@@ -113,37 +98,6 @@ class IngestBenchmark {
         Dataset local = Profile.LOCAL.createDataset(Long.getLong("seed", 1));
         return new Dataset(
                 local.seed(), Long.getLong("users", local.userCount()), local.tagCount(), local.densityFactor());
-    }
-
-    private void measureRoaringImport(OrthantClient client, String tag) throws Exception {
-        // Rank 101 holds 5% of the users.
-        var bitmap = data.generateBitmap(101, 0, data.getDataset().getChunkCount(), new char[Dataset.CHUNK_SIZE]);
-        ByteBuffer body = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
-        bitmap.serialize(body);
-        measureRate(
-                "roaring32, 80 files, 8 at a time",
-                () -> runInParallel(
-                        8,
-                        80,
-                        index -> client.importData(ImportFormat.ROARING32, tag + "-" + index, false, body.array())));
-        assertThat(client.count(tag + "-9")).isEqualTo(bitmap.getLongCardinality());
-    }
-
-    private void measureCsvImport(OrthantClient client, int repetition) throws Exception {
-        String prefix = "csv" + repetition + ":";
-        StringBuilder csv = new StringBuilder("user_id,tag\n");
-        long expectedCount = generateAdditions(
-                repetition,
-                (rank, userId) -> csv.append(userId)
-                        .append(',')
-                        .append(prefix)
-                        .append(rank)
-                        .append('\n'));
-        byte[] body = csv.toString().getBytes(UTF_8);
-        measureRate(
-                "CSV, one stream",
-                () -> client.importData(ImportFormat.CSV, null, false, new ByteArrayInputStream(body)));
-        assertThat(sumTagCounts(client, prefix)).isEqualTo(expectedCount);
     }
 
     private void measureKafkaIngest(KafkaBroker broker, LocalCluster cluster, OrthantClient client, int repetition)

@@ -24,8 +24,11 @@ final class Export implements ExportStream {
     /** Two blocks, a retained summary, and the pieces on their way to the socket. */
     static final long MEMORY_BYTES = 3L * SelectService.MAX_BLOCK_BYTES;
 
+    /** The CPU time of a dense block on all threads, from the request to the socket. */
+    static final long BLOCK_COST_NANOS = 1_000_000;
+
     private final ReadContext context;
-    private final ExportPacer pacer;
+    private final BulkPacer pacer;
     private final PinnedAudience audience;
     private final PinnedAudience.Cursor idCursor;
     private final ExportEncoder encoder;
@@ -38,7 +41,7 @@ final class Export implements ExportStream {
     /** {@code closeListener} runs on the event loop. */
     Export(
             ReadContext openingContext,
-            ExportPacer pacer,
+            BulkPacer pacer,
             PinnedAudience audience,
             ExportFormat format,
             List<String> unverifiedTags,
@@ -123,10 +126,7 @@ final class Export implements ExportStream {
         CompletableFuture<Response.@Nullable IdBlock> block =
                 prefetchedBlock != null ? prefetchedBlock : readFrom(idCursor);
         return block.thenApply(received -> {
-            // The first block was paced with the opening request. The timeout of a block starts after its wait.
-            prefetchedBlock = idCursor.hasRemainingRange()
-                    ? CompletableFuture.completedFuture(idCursor).thenComposeAsync(this::readFrom, pacer)
-                    : readFrom(idCursor);
+            prefetchedBlock = readFrom(idCursor);
             return received;
         });
     }
@@ -140,9 +140,13 @@ final class Export implements ExportStream {
         });
     }
 
+    /** The first block was paced with the opening request. The timeout of a block starts after its wait. */
     private CompletableFuture<Response.@Nullable IdBlock> readFrom(PinnedAudience.Cursor cursor) {
-        return cursor.readBlock(
-                Integer.MAX_VALUE, context.withTimeout(context.options().getTimeoutNanos()));
+        CompletableFuture<Void> turn = cursor.isAtLaterBlock()
+                ? pacer.awaitTurn(BulkPacer.Kind.EXPORT_BLOCK, BLOCK_COST_NANOS)
+                : CompletableFuture.completedFuture(null);
+        return turn.thenCompose(_ -> cursor.readBlock(
+                Integer.MAX_VALUE, context.withTimeout(context.options().getTimeoutNanos())));
     }
 
     private void failStream(CompletableFuture<@Nullable ByteBuffer> result, OrthantException failure) {

@@ -42,8 +42,9 @@ final class PinnedAudience {
             this.isSummary = isSummary;
         }
 
-        boolean hasRemainingRange() {
-            return !isAtEnd && partsByLastId.ceilingKey(nextId) != null;
+        /** Returns whether this cursor has read a block, and another may follow. */
+        boolean isAtLaterBlock() {
+            return nextId > 0 && !isAtEnd && partsByLastId.ceilingKey(nextId) != null;
         }
 
         /** Returns the next block, or null at the end. The previous future must be complete. */

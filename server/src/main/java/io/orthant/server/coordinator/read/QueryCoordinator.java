@@ -57,6 +57,9 @@ public final class QueryCoordinator {
     /** The largest page takes about 30 MB on its way to JSON, and a breakdown over 600,000 tags about 64 MB. */
     private static final long HEAP_BYTES_PER_LARGE_RESULT = 128L << 20;
 
+    /** A plan is a count that shares no frame, and a response with a line per range. */
+    private static final long PLAN_COST_NANOS = 3 * Export.BLOCK_COST_NANOS;
+
     private final ReadContext.Services services;
     private final EventLoop loop;
     private final PinTable pins;
@@ -64,7 +67,7 @@ public final class QueryCoordinator {
     private final SelectService selectService;
     private final TagCountService tagCountService;
     private final AdmissionControl admission;
-    private final ExportPacer exportPacer;
+    private final BulkPacer bulkPacer;
     private final AsyncSemaphore largeResults;
     private final Counter refusalCounter;
     private final long maxExportCount;
@@ -81,8 +84,8 @@ public final class QueryCoordinator {
         services = new ReadContext.Services(
                 environment, transport, view, rpc, new Dispatcher(environment, view, rpc, fanOut));
         pins = new PinTable(loop);
-        exportPacer = new ExportPacer(loop, environment.workers().getParallelism());
-        frameService = new FrameService(environment, replicas, pins, exportPacer::recordJobTime);
+        bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
+        frameService = new FrameService(environment, replicas, pins, bulkPacer::recordCountLatency);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         admission = new AdmissionControl(loop.getNanoTime());
@@ -104,6 +107,10 @@ public final class QueryCoordinator {
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
             }
         });
+    }
+
+    public BulkPacer getBulkPacer() {
+        return bulkPacer;
     }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
@@ -152,7 +159,7 @@ public final class QueryCoordinator {
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
         // The header of a Roaring bitmap depends on all ranges, while text needs one range at a time.
         boolean isRoaring = format == ExportFormat.ROARING64;
-        return submitPacedRequest(options, context -> {
+        return submitPacedRequest(BulkPacer.Kind.EXPORT_START, Export.BLOCK_COST_NANOS, options, context -> {
             if (exportCount >= maxExportCount) {
                 return CompletableFuture.failedFuture(
                         createRefusal("this node already streams " + exportCount + " exports"));
@@ -162,7 +169,7 @@ public final class QueryCoordinator {
             return job.run(context, Query.Mode.BULK, pinId)
                     .<ExportStream>thenApply(answer -> new Export(
                             context,
-                            exportPacer,
+                            bulkPacer,
                             new PinnedAudience(
                                     expression, pinId, answer.result().tiles(), context, isRoaring),
                             format,
@@ -174,9 +181,10 @@ public final class QueryCoordinator {
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
-        return submitRequest(
+        return submitPacedRequest(
+                BulkPacer.Kind.EXPORT_PLAN,
+                PLAN_COST_NANOS,
                 options,
-                false,
                 context -> job.run(context, Query.Mode.BULK, Job.NO_PIN).thenApply(ExportPlan::of));
     }
 
@@ -250,10 +258,13 @@ public final class QueryCoordinator {
 
     /** While the request waits for the pacer, it does not count against admission control or its timeout. */
     private <T> CompletableFuture<T> submitPacedRequest(
-            ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
+            BulkPacer.Kind kind,
+            long costNanos,
+            ReadOptions options,
+            Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        loop.execute(
-                () -> exportPacer.execute(() -> admitRequest(createContext(options, result), false, reader, result)));
+        loop.execute(() -> bulkPacer.submitStep(
+                kind, costNanos, () -> admitRequest(createContext(options, result), false, reader, result)));
         return result;
     }
 
@@ -300,7 +311,9 @@ public final class QueryCoordinator {
                 timer.cancel();
                 admission.release();
                 if (isCheap && (error == null || error.getCode() == ErrorCode.TIMEOUT)) {
-                    admission.recordLatency(loop.getNanoTime() - startNanos);
+                    long latencyNanos = loop.getNanoTime() - startNanos;
+                    admission.recordLatency(latencyNanos);
+                    bulkPacer.recordCountLatency(latencyNanos);
                 }
             });
         });

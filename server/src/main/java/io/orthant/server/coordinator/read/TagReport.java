@@ -15,6 +15,7 @@ import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
+import io.orthant.server.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -62,14 +63,19 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
         return new TagReport(
                 CheckedJob.parse(Job.Kind.CHECK_TAGS, checked, options),
                 new Request.TagQuery(
-                        expression, Objects.requireNonNullElse(selection.prefix(), ""), null, limit, tags));
+                        expression,
+                        Objects.requireNonNullElse(selection.prefix(), ""),
+                        null,
+                        limit,
+                        tags,
+                        top == null || tags != null ? 0 : TopTagPruning.chooseDivisor(top)));
     }
 
     static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         QueryCoordinator.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
                 CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options),
-                new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null));
+                new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
     }
 
     boolean isWide() {
@@ -126,18 +132,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
         return check.run(context, check.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, pinId)
                 .thenCompose(answer -> {
                     List<Tile> tiles = answer.result().tiles();
-                    String nodeId = context.services().environment().nodeId();
-                    CompletableFuture<Response> response = new CompletableFuture<>();
-                    context.services()
-                            .rpc()
-                            .sendUnhedgedRequest(
-                                    nodeId,
-                                    new Request.CountTags(pinId, query, groupByNode(nodeId, tiles)),
-                                    context.deadlineNanos(),
-                                    context.isAbandoned(),
-                                    true,
-                                    response::complete);
-                    return response.thenCompose(received -> {
+                    return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
                         context.releasePin(pinId, tiles);
                         return received instanceof Response.TagTotals totals
                                 ? CompletableFuture.completedFuture(new Totals(totals, answer))
@@ -145,6 +140,30 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                                         .thenCompose(_ -> readTotals(context, failureCount + 1));
                     });
                 });
+    }
+
+    /** Completes on the event loop, with exact totals or a refusal. */
+    private static CompletableFuture<Response> sumCounts(
+            ReadContext context, long pinId, List<Tile> tiles, Request.TagQuery pass) {
+        Environment environment = context.services().environment();
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        context.services()
+                .rpc()
+                .sendUnhedgedRequest(
+                        environment.nodeId(),
+                        new Request.CountTags(pinId, pass, groupByNode(environment.nodeId(), tiles)),
+                        context.deadlineNanos(),
+                        context.isAbandoned(),
+                        true,
+                        response::complete);
+        return response.thenCompose(received -> {
+            if (!(received instanceof Response.TagTotals totals) || totals.maxError() == 0) {
+                return CompletableFuture.completedFuture(received);
+            }
+            return CompletableFuture.supplyAsync(
+                            () -> TopTagPruning.createSecondPass(pass, totals), context.getBulkExecutor())
+                    .thenComposeAsync(secondPass -> sumCounts(context, pinId, tiles, secondPass), environment.loop());
+        });
     }
 
     private static List<Request.Share> groupByNode(String rootNodeId, List<Tile> tiles) {

@@ -225,6 +225,55 @@ class QueryResultsTest {
                 .hasMessageContaining("range_unavailable");
     }
 
+    /** Tags differ by range, so a tag that one range omits may be the largest in total. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void largestTagsEqualTheModel(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int usersPerRange = 2_000;
+        for (int tagIndex = 0; tagIndex < 60; tagIndex++) {
+            int maxSize = tagIndex == 0 ? 4 * usersPerRange : usersPerRange / (seed == 1 ? 40 : 1 + tagIndex / seed);
+            addUsers(
+                    "t" + tagIndex,
+                    LongStream.range(0, RANGE_COUNT)
+                            .flatMap(range -> random.longs(
+                                    random.nextInt(1, maxSize), range * RANGE_SIZE, range * RANGE_SIZE + usersPerRange))
+                            .toArray());
+        }
+        addUsers(
+                "all",
+                LongStream.range(0, RANGE_COUNT * usersPerRange)
+                        .map(index -> index / usersPerRange * RANGE_SIZE + index % usersPerRange)
+                        .toArray());
+        // The first is below the threshold of the top 2 in each range, and still larger than the second.
+        addUsers(
+                "u:even",
+                LongStream.range(0, RANGE_COUNT * 200)
+                        .map(index -> index / 200 * RANGE_SIZE + index % 200)
+                        .toArray());
+        addUsers("u:local", LongStream.range(0, 700).toArray());
+        addUsers("u:other", LongStream.range(RANGE_SIZE, RANGE_SIZE + 700).toArray());
+
+        for (String audience : List.of("all", "t0", "t5")) {
+            for (String prefix : List.of("t", "t1", "u:", "v")) {
+                for (int top : new int[] {1, 2, 5, 20, 100}) {
+                    List<TagCount> expected = model.keySet().stream()
+                            .filter(tag -> tag.startsWith(prefix))
+                            .map(tag -> new TagCount(
+                                    tag, select(tag, IdInterval.ALL, model.get(audience)::contains).length))
+                            .sorted(Comparator.comparingLong(TagCount::count).reversed())
+                            .limit(top)
+                            .toList();
+                    TagSelection selection = TagSelection.ofPrefix(prefix).withTop(top);
+                    assertThat(simulation.awaitResult(
+                                    queries.computeBreakdown("'" + audience + "'", selection, EVERYWHERE)))
+                            .as("%s of %s", selection, audience)
+                            .isEqualTo(new BreakdownResponse(model.get(audience).size(), expected, null));
+                }
+            }
+        }
+    }
+
     @Test
     void breakdownRestartsWhenANodeOfItsTreePauses() {
         addUsers("a", 1, RANGE_SIZE, 2 * RANGE_SIZE);

@@ -48,11 +48,13 @@ public sealed interface Request {
      * Selects tags, and the audience in which their users are counted.
      *
      * @param tags null selects the first {@code limit} tags with {@code prefix} that are not below {@code fromTag}
+     * @param pruningDivisor unless 0, each range omits the tags with a count below its audience divided by this
      */
     record TagQuery(
             String expression,
             String prefix,
             @Nullable String fromTag,
             int limit,
-            @Nullable List<String> tags) {}
+            @Nullable List<String> tags,
+            int pruningDivisor) {}
 }

@@ -30,8 +30,13 @@ public sealed interface Response {
      */
     record IdBlock(byte[] ids, long[] chunks, @Nullable Long nextId) implements Response {}
 
-    /** Counts of tags in code point order; {@code names} holds each name as its length minus one in a byte, and its UTF-8. */
-    record TagTotals(long audienceCount, byte[] names, long[] counts) implements Response {}
+    /**
+     * Counts of tags in code point order.
+     *
+     * @param names each name as its length minus one in a byte, and its UTF-8
+     * @param maxError what the count of any tag, listed or not, may lack; 0 if no range has omitted a tag
+     */
+    record TagTotals(long audienceCount, byte[] names, long[] counts, long maxError) implements Response {}
 
     /** The request was not served: a limit is reached, a pinned version is gone, or the node is unreachable. */
     record Refusal() implements Response {}

@@ -41,7 +41,7 @@ public final class FrameService {
     private final LocalReplicas replicas;
     private final PinTable pins;
     private final WorkerLoad load;
-    private final LongConsumer jobTimeListener;
+    private final LongConsumer latencyListener;
     private final PlanCache planCache = new PlanCache();
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
@@ -52,9 +52,9 @@ public final class FrameService {
 
     private int activeJobCount;
 
-    /** {@code jobTimeListener} receives the nanoseconds that an interactive frame took, times its number of jobs. */
-    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins, LongConsumer jobTimeListener) {
-        this.jobTimeListener = jobTimeListener;
+    /** {@code latencyListener} receives the nanoseconds that an interactive frame took. */
+    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins, LongConsumer latencyListener) {
+        this.latencyListener = latencyListener;
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
@@ -104,8 +104,7 @@ public final class FrameService {
         FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), planCache, evaluations -> {
             activeJobCount -= frame.jobs().size();
             if (!frame.isBulk()) {
-                jobTimeListener.accept(
-                        (load.getNanoTime() - startNanos) * frame.jobs().size());
+                latencyListener.accept(load.getNanoTime() - startNanos);
             }
             // A finished task would keep its replica, and with it deleted files, reachable after a move.
             latestTasks.values().removeIf(RangeTask::isTaken);

@@ -141,8 +141,10 @@ public final class TagCountService {
             List<String> listedTags = query.tags();
             String nextTag;
             if (listedTags == null) {
-                TagCounts page =
-                        evaluator.countTags(audience, query.prefix(), fromTag, query.limit() - builder.getTagCount());
+                long minCount = query.pruningDivisor() == 0 ? 0 : audience.getCardinality() / query.pruningDivisor();
+                TagCounts page = evaluator.countTags(
+                        audience, query.prefix(), fromTag, query.limit() - builder.getTagCount(), minCount);
+                builder.recordOmission(page.omittedBound());
                 builder.addTags(page.tags(), page.counts());
                 nextTag = builder.getTagCount() < query.limit() ? page.nextTag() : null;
             } else {

@@ -9,12 +9,13 @@ import java.util.List;
 
 /** Builds, merges and reads {@link TagTotals}. Names stay UTF-8, whose byte order is the order of tags. */
 public final class TagTotalsBuilder {
-    static final TagTotals EMPTY = new TagTotals(0, new byte[0], new long[0]);
+    static final TagTotals EMPTY = new TagTotals(0, new byte[0], new long[0], 0);
 
     private byte[] names = new byte[256];
     private long[] counts = new long[16];
     private int byteCount;
     private int tagCount;
+    private long maxError;
 
     TagTotalsBuilder() {}
 
@@ -26,12 +27,17 @@ public final class TagTotalsBuilder {
         }
     }
 
+    /** Records that a tag with a count below {@code bound} is missing. */
+    void recordOmission(long bound) {
+        maxError = Math.max(maxError, bound);
+    }
+
     int getTagCount() {
         return tagCount;
     }
 
     TagTotals build(long audienceCount) {
-        return new TagTotals(audienceCount, Arrays.copyOf(names, byteCount), Arrays.copyOf(counts, tagCount));
+        return new TagTotals(audienceCount, Arrays.copyOf(names, byteCount), Arrays.copyOf(counts, tagCount), maxError);
     }
 
     /** Returns the sums for the first {@code limit} tags of either side. */
@@ -52,6 +58,7 @@ public final class TagTotalsBuilder {
                 rightCursor.advance();
             }
         }
+        merged.maxError = left.maxError() + right.maxError();
         return merged.build(left.audienceCount() + right.audienceCount());
     }
 

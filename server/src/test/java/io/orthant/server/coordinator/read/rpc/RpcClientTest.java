@@ -43,7 +43,7 @@ class RpcClientTest {
 
     private Response sendRequest(RpcClient client) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null), List.of());
+        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of());
         client.sendUnhedgedRequest("n2", request, Long.MAX_VALUE / 2, () -> false, false, response::complete);
         return simulation.awaitResult(response);
     }

@@ -1,0 +1,238 @@
+package io.orthant.server.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses consecutive lines of a table, in UTF-8, into batches. The result depends only on these lines. */
+final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
+    /**
+     * The outcome of a block.
+     *
+     * @param lineCount the lines before the end of the block, or before the row at which parsing stopped
+     * @param hasOpenQuote whether parsing stopped at a row whose quoted field continues after the block
+     * @param error the cause if parsing stopped at an invalid row
+     */
+    record Result(
+            List<ImportBatch> batches,
+            long lineCount,
+            boolean hasOpenQuote,
+            @Nullable String error) {}
+
+    /**
+     * Appended as a last line. The parser closes an open quote silently at the end of the input, which would hide every
+     * row after it; that also hides this marker, a Unicode noncharacter.
+     */
+    private static final char END_MARKER = '\uFFFF';
+
+    /** What the decoder substitutes for bytes that are not UTF-8. Finding it in a field gives the exact line. */
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
+    private static final String NOT_UTF8 = "is not valid UTF-8; save the file as UTF-8";
+    static final char BYTE_ORDER_MARK = '\uFEFF';
+
+    /** Any number of this many digits fits a long, and needs no overflow check. */
+    private static final int SAFE_DIGIT_COUNT = 18;
+
+    /** An integer that passed through a floating-point column and is short enough to have stayed exact. */
+    private static final Pattern EXACT_DECIMAL = Pattern.compile("[0-9]{1,15}\\.0");
+
+    private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+");
+
+    private final TableLayout layout;
+    private final @Nullable String tagParameter;
+    private final char[] tagParameterChars;
+    private final PairCollector collector = new PairCollector();
+
+    private long userId;
+    private String userIdText = "";
+    private int tagNumber;
+    private String op = "";
+    private @Nullable String rowError;
+    private boolean isBlank;
+    private boolean isEndMarker;
+    private boolean hasOpenQuote;
+
+    /** @param tagParameter the tag of all rows, or null if a column names it */
+    TableBlockParser(TableLayout layout, @Nullable String tagParameter) {
+        this.layout = layout;
+        this.tagParameter = tagParameter;
+        tagParameterChars = tagParameter == null ? new char[0] : tagParameter.toCharArray();
+    }
+
+    /** Parses the first {@code length} of {@code bytes}, which start with a row and end with a line. Call it once. */
+    Result parseBlock(byte[] bytes, int length) {
+        boolean hasLineEnd = length == 0 || bytes[length - 1] == '\n' || bytes[length - 1] == '\r';
+        InputStream input = new SequenceInputStream(
+                new ByteArrayInputStream(bytes, 0, length),
+                new ByteArrayInputStream(((hasLineEnd ? "" : "\n") + END_MARKER).getBytes(UTF_8)));
+        long lineCount = 0;
+        boolean hasEnded = false;
+        try {
+            for (Boolean _ : layout.createReaderBuilder().build(this, new InputStreamReader(input, UTF_8))) {
+                lineCount = getStartingLineNumber() - 1;
+                hasEnded = isEndMarker;
+                if (hasOpenQuote) {
+                    break;
+                }
+                if (rowError != null) {
+                    throw new InvalidImportException(rowError);
+                }
+                if (!isBlank) {
+                    collectRow();
+                }
+            }
+        } catch (InvalidImportException e) {
+            return new Result(List.of(), lineCount, false, e.getMessage());
+        } catch (CsvParseException e) {
+            Throwable cause = e.getCause();
+            if (cause instanceof Error error) {
+                throw error;
+            }
+            String error = "malformed quoting or an oversized field: " + (cause == null ? e : cause).getMessage();
+            return new Result(List.of(), getStartingLineNumber() - 1, false, error);
+        }
+        return new Result(collector.finishBatches(), lineCount, !hasEnded, null);
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+        userId = -1;
+        userIdText = "";
+        tagNumber = -1;
+        op = "";
+        rowError = null;
+        isBlank = true;
+        isEndMarker = false;
+        hasOpenQuote = false;
+    }
+
+    @Override
+    protected void handleField(int column, char[] buffer, int offset, int length, boolean isQuoted) {
+        int start = offset;
+        int end = offset + length;
+        if (length > 0 && buffer[end - 1] == END_MARKER) {
+            isEndMarker = column == 0 && length == 1 && !isQuoted;
+            if (isEndMarker) {
+                return;
+            }
+            hasOpenQuote |= isQuoted;
+        }
+        while (start < end && isPadding(buffer[start])) {
+            start++;
+        }
+        while (start < end && isPadding(buffer[end - 1])) {
+            end--;
+        }
+        if (start == end) {
+            return;
+        }
+        isBlank = false;
+        if (column == layout.userIdColumn()) {
+            userId = parseDigits(buffer, start, end);
+            userIdText = userId < 0 ? new String(buffer, start, end - start) : "";
+        } else if (column == layout.tagColumn()) {
+            readTag(buffer, start, end);
+        } else if (column == layout.opColumn()) {
+            op = new String(buffer, start, end - start);
+        } else if (column >= layout.columnCount() && rowError == null) {
+            rowError = "field " + (column + 1) + ", " + TagNames.describe(new String(buffer, start, end - start))
+                    + (layout.headerLineCount() == 0
+                            ? ", is unexpected: without a header that names user_id, each line holds one ID"
+                            : ", has no column in the header; quote values that contain the separator");
+        }
+    }
+
+    @Override
+    protected Boolean buildRecord() {
+        return true;
+    }
+
+    private void collectRow() throws InvalidImportException {
+        long rowUserId = userId >= 0 ? userId : parseUnusualUserId();
+        Kind kind;
+        if (layout.opColumn() == TableLayout.ABSENT || op.equalsIgnoreCase("add")) {
+            kind = Kind.ADD;
+        } else if (op.equalsIgnoreCase("remove")) {
+            kind = Kind.REMOVE;
+        } else {
+            throw new InvalidImportException("op is " + TagNames.describe(op) + "; expected add or remove");
+        }
+        if (tagParameter != null) {
+            tagNumber = collector.internTag(tagParameterChars, 0, tagParameterChars.length);
+        } else if (tagNumber < 0) {
+            throw new InvalidImportException("tag name is empty");
+        }
+        collector.addRow(kind, tagNumber, rowUserId);
+    }
+
+    private void readTag(char[] buffer, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (buffer[index] == REPLACEMENT_CHARACTER) {
+                rowError = "tag " + TagNames.describe(new String(buffer, start, end - start)) + " " + NOT_UTF8;
+                return;
+            }
+        }
+        try {
+            tagNumber = collector.internTag(buffer, start, end);
+        } catch (IllegalArgumentException e) {
+            rowError = rowError == null ? e.getMessage() : rowError;
+        }
+    }
+
+    /** Returns the value of a short run of ASCII digits, or -1 for anything else. */
+    private static long parseDigits(char[] buffer, int start, int end) {
+        if (end - start > SAFE_DIGIT_COUNT) {
+            return -1;
+        }
+        long value = 0;
+        for (int index = start; index < end; index++) {
+            int digit = buffer[index] - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            value = value * 10 + digit;
+        }
+        return value;
+    }
+
+    private long parseUnusualUserId() throws InvalidImportException {
+        if (userIdText.isEmpty()) {
+            throw new InvalidImportException("user_id is empty");
+        }
+
+        if (EXACT_DECIMAL.matcher(userIdText).matches()) {
+            return Long.parseLong(userIdText, 0, userIdText.length() - ".0".length(), 10);
+        }
+        String cause = "is not a non-negative integer in plain digits";
+        if (userIdText.chars().allMatch(character -> character >= '0' && character <= '9')) {
+            try {
+                return Long.parseLong(userIdText);
+            } catch (NumberFormatException e) {
+                cause = "is above the largest ID, " + Long.MAX_VALUE;
+            }
+        } else if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            cause = NOT_UTF8;
+        } else if (SCIENTIFIC.matcher(userIdText).matches()) {
+            cause = "is in scientific notation, so a spreadsheet has probably dropped digits;"
+                    + " export the IDs again from their source, with the column formatted as text";
+        }
+        throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
+    }
+
+    private static boolean isPadding(char character) {
+        return character == ' '
+                || character == '\t'
+                || (character > '~' && (Character.isSpaceChar(character) || character == BYTE_ORDER_MARK));
+    }
+}
