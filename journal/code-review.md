@@ -63,7 +63,7 @@ Left as they are:
 - The Java client repeats the tag name rules and a decimal formatter, since it runs on Java 17 without the `bitmap` module.
 - `ReplicaHost` has about 500 lines: it both starts the replicas and creates and deletes them.
 
-The [tag cache](tag-cache.md), the [pacing of frames](pacing.md) and that of [exports](export-pacing.md) came after the review.
+The [tag cache](tag-cache.md), the [pacing of frames](pacing.md) and that of [exports](bulk-pacing.md) came after the review.
 Each was read once, with no finding.
 
 ## Checks that the simulator relaxed
