@@ -64,18 +64,21 @@ public final class TableImportReader {
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
         layout = findLayout(sample, tagParameter != null);
         // findLayout saw the start of the last header line, but not always its end.
-        InputStream whole = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
+        rows = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
         lineCount = layout.headerLineCount();
-        skipLines(whole, lineCount);
-        rows = layout.isSingleLine() ? new SingleLineInput(whole) : whole;
+        skipLines(rows, lineCount);
     }
 
     void readRows() throws IOException {
+        SingleLineConverter converter = new SingleLineConverter();
         byte[] partialLine = {};
         for (boolean isAtEnd = false; !isAtEnd; ) {
             byte[] bytes = Arrays.copyOf(partialLine, partialLine.length + blockBytes);
             int filledLength = partialLine.length + rows.readNBytes(bytes, partialLine.length, blockBytes);
             isAtEnd = filledLength < bytes.length;
+            if (layout.isSingleLine()) {
+                converter.convertBytes(bytes, partialLine.length, filledLength);
+            }
             int length = isAtEnd ? filledLength : findLastLineStart(bytes);
             partialLine = Arrays.copyOfRange(bytes, length, filledLength);
             pendingBlocks.add(

@@ -154,7 +154,7 @@ public final class BulkPacer {
         updateRate(now);
         budgetNanos = Math.min(
                 budgetNanos + (double) (now - lastRefillNanos) * cores,
-                Math.max(MIN_BURST_COST_NANOS, MAX_TIMER_NANOS * cores));
+                Math.max((double) MIN_BURST_COST_NANOS, (double) MAX_TIMER_NANOS * cores));
         lastRefillNanos = now;
         for (StepQueue queue = findDueQueue(now); queue != null; queue = findDueQueue(now)) {
             Step step = queue.steps.remove();
