@@ -147,6 +147,28 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     assert client.count("copy", allow_unknown_tags=True) == 0
 
 
+def test_repeated_import_fences_the_failed_attempt(
+    client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "ids").write_text("1\n")
+    (tmp_path / "other").write_text("2\n")
+    delayed_requests = []
+
+    def delay_request(request: object) -> None:
+        delayed_requests.append(request)
+        raise orthant.TransportError("the connection broke")
+
+    with monkeypatch.context() as patch, pytest.raises(orthant.TransportError):
+        patch.setattr(client, "_send", delay_request)
+        client.import_file(tmp_path / "ids", tag="fenced")
+    client.import_file(tmp_path / "other", tag="fenced")
+    client.import_file(tmp_path / "ids", tag="fenced")
+    client.remove_users("fenced", [1])
+    with pytest.raises(orthant.ConflictError):
+        client._send(delayed_requests[0])  # type: ignore[arg-type]
+    assert client.list_users("fenced").user_ids == [2]
+
+
 def test_raises_typed_errors(cluster: Cluster, client: Client, tmp_path: Path) -> None:
     with pytest.raises(orthant.InvalidExpressionError):
         client.count("a AND")

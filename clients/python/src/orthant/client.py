@@ -11,7 +11,7 @@ import ssl
 import tempfile
 import uuid
 import warnings
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -37,6 +37,11 @@ _TRANSFER_TIMEOUT_FACTOR = 12
 # The process ID, producer ID and next sequence of each producer without a request in flight. All clients share them,
 # because a range remembers a limited number of producers.
 _idle_producers: deque[tuple[int, str, int]] = deque()
+
+# The producer ID and next sequence with which the repetition of a failed import fences the failed attempt.
+_failed_imports: OrderedDict[object, tuple[str, int]] = OrderedDict()
+# Failures that are never repeated must not accumulate.
+_MAX_FAILED_IMPORT_COUNT = 1024
 
 
 class Client:
@@ -229,7 +234,8 @@ class Client:
     ) -> int:
         """Stream a file, gzipped or not, into the cluster and return its number of pairs. Safe to repeat.
 
-        Without ``format``, the file is a list of IDs if ``tag`` is given, and otherwise CSV.
+        Without ``format``, the file is a list of IDs if ``tag`` is given, and otherwise CSV. Once this process
+        has repeated a failed import with success, no delayed part of the failed one can apply.
         """
         # A retry reads the file again, which a pipe does not allow.
         if Path(path).exists() and not Path(path).is_file():
@@ -243,11 +249,18 @@ class Client:
         if replace:
             parameters["mode"] = "replace"
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
-        return int(
-            self._send(Request(Kind.COMMAND, f"/v1/import?{urlencode(parameters)}", Path(path), timeout))[
-                "update_count"
-            ]
-        )
+        identity = (os.getpid(), Path(path).resolve(), tag, replace)
+        producer_id, sequence = _failed_imports.pop(identity, None) or _acquire_producer()
+        target = f"/v1/import?{urlencode({**parameters, 'producer_id': producer_id, 'sequence': sequence})}"
+        try:
+            response = self._send(Request(Kind.COMMAND, target, Path(path), timeout))
+        except BaseException:
+            _failed_imports[identity] = (producer_id, sequence + 1)
+            if len(_failed_imports) > _MAX_FAILED_IMPORT_COUNT:
+                _failed_imports.popitem(last=False)
+            raise
+        _idle_producers.append((os.getpid(), producer_id, sequence + 1))
+        return int(response["update_count"])
 
     def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""

@@ -1,6 +1,9 @@
 package io.orthant.client;
 
+import io.orthant.client.ImportProducers.Identity;
+import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportFormat;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -16,6 +19,7 @@ final class ImportSender {
 
     private final Dispatcher dispatcher;
     private final Duration timeout;
+    private final ImportProducers producers = new ImportProducers();
 
     ImportSender(Dispatcher dispatcher, Duration timeout) {
         this.dispatcher = dispatcher;
@@ -23,24 +27,37 @@ final class ImportSender {
     }
 
     CompletableFuture<Long> importBytes(ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
+        Identity identity = Identity.of(format, tag, replace, body);
+        Lease producer = producers.acquireProducer(identity);
         Request request = new Request(
-                createTarget(format, tag, replace, null),
+                createTarget(identity, producer),
                 Request.BINARY,
                 body,
                 timeout.multipliedBy(STALL_TIMEOUT_FACTOR),
                 RequestKind.COMMAND);
         return dispatcher
                 .send(request, List.of(dispatcher.getEndpoints().chooseAny()))
+                .whenComplete((response, failure) -> producers.releaseProducer(identity, producer, failure == null))
                 .thenApply(Bodies::parseUpdateCount);
     }
 
-    long importStream(
-            ImportFormat format,
-            @Nullable String tag,
-            boolean replace,
-            InputStream body,
-            ProducerIdPool.@Nullable Lease producer)
-            throws IOException {
+    long importStream(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) throws IOException {
+        InputStream content = new BufferedInputStream(body);
+        content.mark(ImportProducers.IDENTIFYING_BYTES);
+        Identity identity = Identity.of(format, tag, replace, content.readNBytes(ImportProducers.IDENTIFYING_BYTES));
+        content.reset();
+        Lease producer = producers.acquireProducer(identity);
+        boolean hasSucceeded = false;
+        try {
+            long pairCount = uploadStream(createTarget(identity, producer), content);
+            hasSucceeded = true;
+            return pairCount;
+        } finally {
+            producers.releaseProducer(identity, producer, hasSucceeded);
+        }
+    }
+
+    private long uploadStream(String target, InputStream body) throws IOException {
         dispatcher.refreshMembers();
         List<Endpoint> unreachable = new ArrayList<>();
         Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
@@ -48,11 +65,7 @@ final class ImportSender {
             try {
                 return Bodies.parseUpdateCount(dispatcher
                         .getTransport()
-                        .upload(
-                                endpoint.url,
-                                createTarget(format, tag, replace, producer),
-                                body,
-                                timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
+                        .upload(endpoint.url, target, body, timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
             } catch (OrthantException e) {
                 if (e.getCode() == ErrorCode.TRANSPORT) {
                     endpoint.suspect();
@@ -70,20 +83,19 @@ final class ImportSender {
         }
     }
 
-    private String createTarget(
-            ImportFormat format, @Nullable String tag, boolean replace, ProducerIdPool.@Nullable Lease producer) {
+    private String createTarget(Identity identity, Lease producer) {
         return Bodies.encodeTarget(
                 "/v1/import",
                 "format",
-                format.getWireName(),
+                identity.format().getWireName(),
                 "tag",
-                tag,
+                identity.tag(),
                 "mode",
-                replace ? "replace" : null,
+                identity.replace() ? "replace" : null,
                 "producer_id",
-                producer == null ? null : producer.producerId(),
+                producer.producerId(),
                 "sequence",
-                producer == null ? null : producer.sequence(),
+                producer.sequence(),
                 "timeout_ms",
                 timeout.toMillis());
     }

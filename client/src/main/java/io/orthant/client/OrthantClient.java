@@ -226,7 +226,7 @@ public final class OrthantClient implements AutoCloseable {
 
     /**
      * Imports a body and returns the number of pairs. After an error with a retryable code the import may be partial,
-     * and repeating it finishes it.
+     * and repeating it through this client finishes it; no delayed part of the failed attempt can apply afterwards.
      *
      * @param tag the target of a Roaring bitmap or an ID list; otherwise null
      * @param replace whether the body replaces the tag's members instead of adding to them
@@ -243,12 +243,7 @@ public final class OrthantClient implements AutoCloseable {
     /** Imports a stream of any length in bounded memory. Does not close {@code body}. */
     public long importData(ImportFormat format, @Nullable String tag, boolean replace, InputStream body)
             throws IOException {
-        return importer.importStream(format, tag, replace, body, null);
-    }
-
-    /** Returns a means to repeat failed imports so that their delayed parts cannot undo later writes. */
-    public ImportSequence createImportSequence() {
-        return new ImportSequence(importer);
+        return importer.importStream(format, tag, replace, body);
     }
 
     /** Stores an audience as a tag and returns its size. */

@@ -12,7 +12,7 @@ enum RequestKind {
     UPDATE(500, 200),
     /** A save, drop or delete. It is deduplicated like an update, but can take seconds. */
     BULK_WRITE(2_000, 2_000),
-    /** An import or an admin operation, which has no deduplication. A delayed duplicate could undo a later write, so it is never hedged. */
+    /** An import, which is too large to hedge, or an admin operation, whose delayed duplicate could undo a later one. */
     COMMAND(0, 0);
 
     final long initialHedgeDelayNanos;

@@ -232,6 +232,23 @@ class OrthantClientTest {
     }
 
     @Test
+    void repetitionOfAFailedImportContinuesItsProducer() throws IOException {
+        StubNode node = startNode(null);
+        node.handler = (exchange, body) -> (node.bodies.size() <= 2 ? DISCONNECT : UPDATED).handle(exchange, body);
+        OrthantClient client = connect(node);
+
+        catchFailure(() -> client.importData(ImportFormat.IDS, "a", false, new byte[] {'1'}));
+        catchFailure(() -> client.importData(ImportFormat.IDS, "a", false, new byte[] {'2'}));
+        client.importData(ImportFormat.IDS, "a", false, new byte[] {'3'});
+        client.importData(ImportFormat.IDS, "a", false, new ByteArrayInputStream(new byte[] {'2'}));
+        client.importData(ImportFormat.IDS, "a", false, new byte[] {'1'});
+
+        assertThat(node.queries.subList(0, 3)).doesNotHaveDuplicates().allMatch(query -> query.contains("sequence=1&"));
+        assertThat(node.queries.get(3)).isEqualTo(node.queries.get(1).replace("sequence=1", "sequence=2"));
+        assertThat(node.queries.get(4)).isEqualTo(node.queries.get(0).replace("sequence=1", "sequence=2"));
+    }
+
+    @Test
     void repeatsASaveWithTheSameSequence() throws IOException {
         StubNode node = startNode(null);
         node.handler = (exchange, body) -> (node.bodies.size() == 1 ? DISCONNECT : COUNT).handle(exchange, body);

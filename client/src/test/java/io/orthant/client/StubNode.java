@@ -26,6 +26,9 @@ final class StubNode implements AutoCloseable {
     /** The request bodies, except those of discovery and probes. */
     final List<String> bodies = new CopyOnWriteArrayList<>();
 
+    /** Their query strings. */
+    final List<String> queries = new CopyOnWriteArrayList<>();
+
     volatile Handler handler;
     volatile List<String> memberUrls = List.of();
 
@@ -76,6 +79,7 @@ final class StubNode implements AutoCloseable {
                 return;
             }
             if (!path.equals("/readyz")) {
+                queries.add(String.valueOf(exchange.getRequestURI().getQuery()));
                 bodies.add(body);
             }
             handler.handle(exchange, body);

@@ -3,6 +3,7 @@ package io.orthant.bitmap.expression;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.Comparator;
+import java.util.regex.Pattern;
 
 /** Normalization, validation, order and quoting of tag names. */
 public final class TagNames {
@@ -17,10 +18,13 @@ public final class TagNames {
     /** Enough to recognize a value in an error message. */
     private static final int MAX_DESCRIBED_CODE_POINTS = 60;
 
+    /** Spreadsheets and word processors insert these, and they look like the space that a user then types in a query. */
+    private static final Pattern NO_BREAK_SPACE = Pattern.compile("[\\u00A0\\u2007\\u202F]");
+
     private TagNames() {}
 
     /**
-     * Returns the NFC form of {@code name}.
+     * Returns the NFC form of {@code name}, with a plain space for each no-break space.
      *
      * @throws IllegalArgumentException if it is not a valid tag name; the message names the value and the rule
      */
@@ -48,7 +52,9 @@ public final class TagNames {
                     throw createError(prefix, String.format("contains the %s U+%04X", kind, codePoint));
                 }
             });
-            String normalized = Normalizer.normalize(prefix, Normalizer.Form.NFC);
+            String normalized = NO_BREAK_SPACE
+                    .matcher(Normalizer.normalize(prefix, Normalizer.Form.NFC))
+                    .replaceAll(" ");
             if (normalized.getBytes(StandardCharsets.UTF_8).length <= MAX_UTF8_BYTES) {
                 return normalized;
             }

@@ -16,6 +16,13 @@ class TagNamesTest {
     }
 
     @Test
+    void readsNoBreakSpacesAsSpaces() {
+        assertThat(TagNames.normalize("a\u00a0b\u2007c\u202fd")).isEqualTo("a b c d");
+        assertThat(ExpressionParser.parse("\"New\u00a0York\"")).isEqualTo(ExpressionParser.parse("\"New York\""));
+        assertThat(TagNames.normalizePrefix("New\u00a0")).isEqualTo("New ");
+    }
+
+    @Test
     void refusesInvalidNames() {
         for (String name : List.of("", " a", "a\u00a0", "a\nb", "a\uD83D", "a".repeat(257), "\u00e9".repeat(129))) {
             assertThatIllegalArgumentException().as(name).isThrownBy(() -> TagNames.normalize(name));

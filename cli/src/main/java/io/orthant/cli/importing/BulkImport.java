@@ -2,12 +2,10 @@ package io.orthant.cli.importing;
 
 import io.orthant.client.BundleWriter;
 import io.orthant.client.ErrorCode;
-import io.orthant.client.ImportSequence;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,20 +107,19 @@ public final class BulkImport {
     private boolean uploadSources() throws InterruptedException {
         boolean isComplete = false;
         try {
-            ImportSequence imports = client.createImportSequence();
             Bundle bundle = new Bundle();
             for (int index = nextSourceIndex.getAndIncrement();
                     index < sources.size() && !hasFailed.get();
                     index = nextSourceIndex.getAndIncrement()) {
                 Source source = sources.get(index);
                 Bundle target = bundle;
-                sendWithRetries(source.location(), source.isRepeatable(), () -> uploadSource(imports, source, target));
+                sendWithRetries(source.location(), source.isRepeatable(), () -> uploadSource(source, target));
                 if (bundle.bytes.size() >= BUNDLE_BYTES) {
-                    bundle.upload(imports);
+                    bundle.upload();
                     bundle = new Bundle();
                 }
             }
-            bundle.upload(imports);
+            bundle.upload();
             isComplete = true;
             return true;
         } catch (IOException e) {
@@ -133,7 +130,7 @@ public final class BulkImport {
     }
 
     /** Sends a source, or adds it to {@code bundle}. Returns the pairs that became durable. */
-    private long uploadSource(ImportSequence imports, Source source, Bundle bundle) throws IOException {
+    private long uploadSource(Source source, Bundle bundle) throws IOException {
         AtomicLong sourceBytes = new AtomicLong();
         try (BufferedInputStream content = source.openContent(byteCount -> {
             sourceBytes.addAndGet(byteCount);
@@ -155,7 +152,7 @@ public final class BulkImport {
                 }
                 content.reset();
             }
-            long sourcePairCount = imports.importData(format, tag, settings.replaces(), content);
+            long sourcePairCount = client.importData(format, tag, settings.replaces(), content);
             finishedSourceCount.incrementAndGet();
             return sourcePairCount;
         } catch (OrthantException e) {
@@ -207,17 +204,14 @@ public final class BulkImport {
             members.add(source);
         }
 
-        void upload(ImportSequence imports) throws IOException, InterruptedException {
+        void upload() throws IOException, InterruptedException {
             if (!members.isEmpty()) {
                 writer.finish();
                 byte[] body = bytes.toByteArray();
                 String location =
                         members.size() + " files from " + members.getFirst().location() + " to "
                                 + members.getLast().location();
-                sendWithRetries(
-                        location,
-                        true,
-                        () -> imports.importData(ImportFormat.BUNDLE, null, false, new ByteArrayInputStream(body)));
+                sendWithRetries(location, true, () -> client.importData(ImportFormat.BUNDLE, null, false, body));
                 finishedSourceCount.addAndGet(members.size());
             }
         }

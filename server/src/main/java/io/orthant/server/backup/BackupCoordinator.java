@@ -5,6 +5,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
+import io.orthant.server.backup.BackupMessages.AwaitRestoreTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.Task;
@@ -61,7 +62,7 @@ public final class BackupCoordinator {
     private static final int MAX_ROUND_COUNT = 5;
 
     /** For each read and metadata change; long enough to outlast an election on a loaded cluster. */
-    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
     private static final int TAG_PAGE_SIZE = 4096;
 
@@ -91,7 +92,8 @@ public final class BackupCoordinator {
         this.queries = queries;
         this.root = backupDirectory;
         tasks = new TaskClient(environment, transport);
-        worker = new BackupWorker(environment, transport, queries, writes, admin, backupDirectory);
+        worker = new BackupWorker(
+                environment, transport, queries, writes, admin, this::hasUnfinishedRestore, backupDirectory);
     }
 
     /** Registers the message handlers. Only the event loop may call it. */
@@ -159,6 +161,7 @@ public final class BackupCoordinator {
             processFiles(name, manifest, VerifyTask::new);
             String restoreId = isResumed ? unfinishedId : manifest.backupId() + "/" + UUID.randomUUID();
             admin.putMetadata(RESTORE_KEY, restoreId, STEP_TIMEOUT).join();
+            awaitClosedGates(name);
             processFiles(name, manifest, file -> new RestoreTask(file, restoreId + "/" + file.fromId()));
             ContentCounts restored = countContent();
             if (!restored.equals(manifest.sumCounts())) {
@@ -170,6 +173,22 @@ public final class BackupCoordinator {
             admin.putMetadata(RESTORE_KEY, null, STEP_TIMEOUT).join();
             return manifest.summarize(name);
         });
+    }
+
+    /** Waits until no reachable node serves data, so that none answers from a part of the backup. */
+    private void awaitClosedGates(String name) throws IOException {
+        Map<String, CompletableFuture<TaskStatus>> results = new LinkedHashMap<>();
+        for (NodeInfo node : view.getNodes()) {
+            if (node.state().isRunning()) {
+                results.put(node.nodeId(), tasks.runTask(node.nodeId(), name, new AwaitRestoreTask()));
+            }
+        }
+        for (Map.Entry<String, CompletableFuture<TaskStatus>> result : results.entrySet()) {
+            TaskStatus status = result.getValue().join();
+            if (status.state() == State.FAILED) {
+                throw new IOException("node " + result.getKey() + ": " + status.error());
+            }
+        }
     }
 
     private List<Assignment> assignWrites(IdInterval interval) {

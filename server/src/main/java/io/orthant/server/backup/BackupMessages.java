@@ -14,8 +14,11 @@ public final class BackupMessages {
     /** Starts a task, or asks for its status. A node abandons a task that is no longer asked for. */
     public record TaskRequest(long taskId, String backupName, Task task) {}
 
-    /** The work on one file. */
+    /** The work of one node, usually on one file. */
     public sealed interface Task {}
+
+    /** Ends once the receiving node knows of the restore, and thus refuses requests for data. */
+    public record AwaitRestoreTask() implements Task {}
 
     /** Writes the version that a fresh read has pinned on the receiving node. */
     public record WriteTask(PinnedRange pin) implements Task {}

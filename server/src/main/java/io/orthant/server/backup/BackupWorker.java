@@ -5,6 +5,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.backup.BackupMessages.AwaitRestoreTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.TaskRequest;
@@ -33,6 +34,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +52,10 @@ final class BackupWorker {
     /** A restore runs at the speed of compaction, which may push back for long. */
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
 
+    private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Environment environment;
+    private final BooleanSupplier hasUnfinishedRestore;
     private final Transport transport;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
@@ -83,7 +88,9 @@ final class BackupWorker {
             QueryCoordinator queries,
             WriteCoordinator writes,
             ClusterAdmin admin,
+            BooleanSupplier hasUnfinishedRestore,
             @Nullable Path root) {
+        this.hasUnfinishedRestore = hasUnfinishedRestore;
         this.environment = environment;
         this.transport = transport;
         this.queries = queries;
@@ -155,6 +162,10 @@ final class BackupWorker {
                     yield task.file();
                 }
                 case RestoreTask task -> restoreFile(directory, task, execution);
+                case AwaitRestoreTask _ -> {
+                    awaitRestore(execution);
+                    yield null;
+                }
             };
             return new TaskStatus(taskId, State.DONE, file, "");
         } catch (CancellationException e) {
@@ -189,6 +200,17 @@ final class BackupWorker {
         return RangeFile.writeFile(directory, fileName, version, interval, _ -> execution.checkNotAbandoned());
     }
 
+    private void awaitRestore(Execution execution) throws IOException {
+        long deadlineNanos = environment.loop().getNanoTime() + BackupCoordinator.STEP_TIMEOUT.toNanos();
+        while (!hasUnfinishedRestore.getAsBoolean()) {
+            execution.checkNotAbandoned();
+            if (environment.loop().getNanoTime() - deadlineNanos > 0) {
+                throw new IOException("it does not receive the cluster's metadata, and would serve partial data");
+            }
+            LockSupport.parkNanos(POLL_PERIOD_NANOS);
+        }
+    }
+
     private FileEntry restoreFile(BackupDirectory directory, RestoreTask task, Execution execution) throws IOException {
         DenseRegions regions = new DenseRegions();
         RangeFile.readFile(directory, task.file(), regions::addBatch);
@@ -210,7 +232,7 @@ final class BackupWorker {
         } catch (CompletionException e) {
             OrthantException failure = OrthantException.from(e);
             if (failure.getCode() == ErrorCode.OVERLOADED) {
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+                LockSupport.parkNanos(POLL_PERIOD_NANOS);
                 return false;
             }
             if (failure.getCode() == ErrorCode.CONFLICT) {

@@ -65,7 +65,11 @@ class BackupTest {
 
             // The members list still shows this node as running, so it is given a file.
             target.killNode("n2");
-            post(client, "restore", "first");
+            checkNoNodeServesPartialData(
+                    target,
+                    client.postAsync(
+                            "/v1/admin/restore", Map.of("name", "first"), BackupSummary.class, Duration.ofMinutes(1)),
+                    expectedCounts.getFirst());
 
             assertThat(countAll(client)).isEqualTo(expectedCounts);
             assertThat(client.listTags("tag-", null, 10_000).tags()).isEqualTo(expectedTags);
@@ -106,6 +110,32 @@ class BackupTest {
                             () -> client.post("/v1/admin/backup", Map.of("name", "second", "timeout_ms", 1), Map.class))
                     .hasMessageContaining(detail);
         }
+    }
+
+    private static void checkNoNodeServesPartialData(LocalCluster cluster, CompletableFuture<?> restore, long userCount)
+            throws IOException {
+        List<OrthantClient> clients = new ArrayList<>();
+        try {
+            for (String url : cluster.getUrls()) {
+                // The timeout is too short for a count to span the start of the restore and its first write.
+                clients.add(cluster.createClientBuilder()
+                        .urls(url)
+                        .discovery(false)
+                        .retries(false)
+                        .queryTimeout(Duration.ofMillis(20))
+                        .build());
+            }
+            for (int index = 0; !restore.isDone(); index++) {
+                long count = clients.get(index % clients.size())
+                        .countAsync("ALL")
+                        .handle((response, _) -> response == null ? 0 : response.count())
+                        .join();
+                assertThat(count).isIn(0L, userCount);
+            }
+        } finally {
+            clients.forEach(OrthantClient::close);
+        }
+        restore.join();
     }
 
     private void checkDamageIsRefused(OrthantClient client) throws IOException {

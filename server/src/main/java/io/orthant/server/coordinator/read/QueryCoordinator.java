@@ -23,6 +23,7 @@ import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.coordinator.read.service.AsyncSemaphore;
 import io.orthant.server.coordinator.read.service.FrameService;
 import io.orthant.server.coordinator.read.service.PinTable;
+import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.placement.ClusterView;
@@ -188,12 +189,19 @@ public final class QueryCoordinator {
                 context -> job.run(context, Query.Mode.BULK, Job.NO_PIN).thenApply(ExportPlan::of));
     }
 
-    /** Fails with {@code unknown_tag} as a count would, without evaluating; otherwise returns the unverified tags. */
-    public CompletableFuture<List<String>> verifyTags(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(expression), options);
-        return job.operands().isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : submitJob(job, options, CheckedJob.Answer::unverifiedTags);
+    /** Evaluates the expression of a save as a trial. It fails as a count would, and past the limits of {@link SaveCost}. */
+    public CompletableFuture<Void> checkSave(String expression, ReadOptions options) {
+        CheckedJob job = CheckedJob.parse(Job.Kind.MEASURE_SAVE, List.of(expression), options);
+        ReadOptions limited = new ReadOptions(
+                options.interval(),
+                options.allowsUnknownTags(),
+                Math.min(options.timeoutMillis(), SaveCost.MAX_TRIAL_MILLIS));
+        return submitRequest(
+                limited,
+                false,
+                context -> job.run(context, Query.Mode.BULK, Job.NO_PIN)
+                        .thenAccept(answer -> SaveCost.checkHeapLimit(
+                                answer.result().tiles(), services.environment().heapBytes())));
     }
 
     /** Pins fresh versions that tile the interval on the nodes that hold them, for {@link PinTable#EXPIRY_NANOS}. */

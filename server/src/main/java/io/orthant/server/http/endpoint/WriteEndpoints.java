@@ -105,7 +105,7 @@ public final class WriteEndpoints {
         String tag = request.getParameters().require(Fields.TAG);
         String expression = request.getParameters().require(Fields.EXPRESSION);
         WriteOptions options = getWriteOptions(request);
-        return queries.verifyTags(expression, QueryEndpoints.getReadOptions(request))
+        return queries.checkSave(expression, QueryEndpoints.getReadOptions(request))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(toRejection(failure)))
                 .thenCompose(_ -> writes.saveTag(tag, expression, options))
                 .thenApply(count -> new CountResponse(count, null));
@@ -119,7 +119,7 @@ public final class WriteEndpoints {
         }
         return new OrthantException(
                 error.getCode(),
-                "nothing was saved, because the expression's tags could not be checked: " + error.getDetail(),
+                "nothing was saved, because the trial evaluation of the expression failed: " + error.getDetail(),
                 List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED)));
     }
 

@@ -141,6 +141,33 @@ class QueryResultsTest {
     }
 
     @Test
+    void refusesASaveWhoseAudienceWouldExhaustTheHeap() {
+        long firstId = RANGE_COUNT * RANGE_SIZE;
+        for (int part = 0; part < 4; part++) {
+            long firstIndex = part * 400_000L;
+            cluster.addUsers(
+                    "part-" + part,
+                    LongStream.range(firstIndex, firstIndex + 400_000)
+                            .map(index -> firstId + (index << IdInterval.CHUNK_BITS))
+                            .toArray());
+        }
+        simulation.awaitResult(queries.checkSave("part-0", EVERYWHERE));
+        assertThat(awaitError(queries.checkSave("ALL", EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
+                        .getDetail())
+                .contains("split");
+    }
+
+    @Test
+    void trialOfASaveIgnoresALongerTimeout() {
+        addUsers("a", 1);
+        cluster.nodes.forEach(node ->
+                node.machine().setMaxWorkerDelayNanos(Duration.ofHours(1).toNanos()));
+        long startNanos = simulation.getNanoTime();
+        awaitError(queries.checkSave("a", new ReadOptions(IdInterval.ALL, false, 100_000)), ErrorCode.TIMEOUT);
+        assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos)).isLessThan(Duration.ofSeconds(11));
+    }
+
+    @Test
     void unknownTagNamesNearMatches() {
         addUsers("churned", 3 * RANGE_SIZE);
         ReadOptions firstRange = new ReadOptions(new IdInterval(0, 9), false, 5_000);
@@ -148,7 +175,7 @@ class QueryResultsTest {
                         .getDetail())
                 .contains("chruned", "churned");
         awaitError(queries.count("ANY(x*)", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
-        awaitError(queries.verifyTags("churned OR x", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        awaitError(queries.checkSave("churned OR x", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         awaitError(
                 queries.computeBreakdown("ALL", TagSelection.ofTags(List.of("x")), EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         assertThat(simulation.awaitResult(queries.count("churned OR ANY(ch*) OR ANY(\"\"*)", firstRange)))

@@ -20,12 +20,14 @@ public record Job(Kind kind, List<String> arguments, int operandCount, long pinI
         /** No values: only the check for missing tags, and pinning. */
         CHECK_TAGS,
         /** The names of tags that resemble the only argument, a tag name. */
-        SUGGEST_TAGS
+        SUGGEST_TAGS,
+        /** One value: the heap that saving the only expression as a tag would take. */
+        MEASURE_SAVE
     }
 
     public int getValueCount() {
         return switch (kind) {
-            case COUNT -> arguments.size();
+            case COUNT, MEASURE_SAVE -> arguments.size();
             case OVERLAP -> arguments.size() * arguments.size();
             case CHECK_TAGS, SUGGEST_TAGS -> 0;
         };

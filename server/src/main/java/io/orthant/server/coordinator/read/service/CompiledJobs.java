@@ -74,6 +74,9 @@ final class CompiledJobs {
                 case SUGGEST_TAGS ->
                     tagNames =
                             NearMatches.findInVersion(compiled.job().arguments().getFirst(), version);
+                case MEASURE_SAVE ->
+                    values[valueIndex] =
+                            SaveCost.estimateHeapBytes(compiled.plans().getFirst(), version, interval);
                 case CHECK_TAGS -> {}
             }
             valueIndex += compiled.job().getValueCount();

@@ -1,0 +1,62 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.evaluation.Selection;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import java.util.List;
+
+/**
+ * The limits of a save. Once it is in the log, every replica must evaluate it and hold its result on the heap, whatever that
+ * costs, so a trial evaluation has to pass them first (journal/memory-budget.md).
+ */
+public final class SaveCost {
+    /** A range applies no other write while it evaluates a save, and clients retry a write for 30 s. */
+    public static final int MAX_TRIAL_MILLIS = 10_000;
+
+    /** A container's header, its log and its share of the delta's tree. */
+    private static final int HEAP_BYTES_PER_CHUNK = 80;
+
+    /** The audience exists twice, as a set of IDs and in the delta. */
+    private static final int COPY_COUNT = 2;
+
+    /** With the other deltas, this leaves half of the heap free. */
+    private static final int HEAP_DIVISOR = 4;
+
+    private static final int PAGE_BYTES = 256 << 10;
+
+    private SaveCost() {}
+
+    /** @param tiles the results of {@link #estimateHeapBytes} */
+    public static void checkHeapLimit(List<Tile> tiles, long heapBytes) {
+        for (Tile tile : tiles) {
+            long byteCount = tile.evaluation().values()[0];
+            if (byteCount > heapBytes / HEAP_DIVISOR) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "saving the audience needs about " + byteCount + " bytes in range " + tile.getInterval()
+                                + ", and the limit for this heap is " + heapBytes / HEAP_DIVISOR
+                                + "; split the range or raise the heap. Nothing was saved");
+            }
+        }
+    }
+
+    static long estimateHeapBytes(Plan plan, RangeVersion version, IdInterval interval) {
+        long byteCount = 0;
+        for (Long fromId = interval.firstId(); fromId != null; ) {
+            Selection page = Evaluator.getForCurrentThread()
+                    .select(plan, version, new IdInterval(fromId, interval.lastId()), Long.MAX_VALUE, PAGE_BYTES);
+            byteCount += (long) COPY_COUNT * page.ids().getByteCount();
+            for (IdSet.Cursor chunks = page.ids().openCursor(); chunks.next(); ) {
+                byteCount += HEAP_BYTES_PER_CHUNK;
+            }
+            fromId = page.nextId();
+        }
+        return byteCount;
+    }
+}
