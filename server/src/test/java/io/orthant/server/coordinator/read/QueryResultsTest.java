@@ -269,7 +269,7 @@ class QueryResultsTest {
         }
         addUsers(
                 "all",
-                LongStream.range(0, RANGE_COUNT * usersPerRange)
+                LongStream.range(0, (long) RANGE_COUNT * usersPerRange)
                         .map(index -> index / usersPerRange * RANGE_SIZE + index % usersPerRange)
                         .toArray());
         // The first is below the threshold of the top 2 in each range, and still larger than the second.
