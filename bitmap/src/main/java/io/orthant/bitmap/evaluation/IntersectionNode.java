@@ -1,5 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
@@ -18,20 +19,21 @@ final class IntersectionNode implements Node {
     /** A lone union is counted faster in a bitset, unless it is this small. */
     private static final int MAX_LONE_CANDIDATES = 24;
 
+    /** Fewer bitsets per store do not keep enough loads in flight, so they are loaded together with other clauses'. */
+    private static final int MIN_UNITED_COUNT = 3;
+    /** Copying a longer array costs more than the end of a loop of its own. */
+    private static final int MAX_CONCATENATED_COUNT = 100;
+
     private final Workspace workspace;
     private final Scratch scratch;
     /** The unions, then the excluded one. */
     private final Operands[] clauses;
 
     private final int unionCount;
-    /** Per clause, the bitset that collects everything that is not read in place, or 0. */
+    /** Per clause, the union of its nodes, or 0. */
     private final long[] bitsets;
     /** The indexes of the unions, smallest first. */
     private final int[] order;
-
-    // Per clause, the concatenation of its tags' lists.
-    private final long[] valueLists;
-    private final int[] valueCounts;
 
     IntersectionNode(Workspace workspace, Operands[] clauses) {
         this.workspace = workspace;
@@ -39,8 +41,6 @@ final class IntersectionNode implements Node {
         scratch = workspace.scratch;
         unionCount = clauses.length - 1;
         bitsets = new long[clauses.length];
-        valueLists = new long[clauses.length];
-        valueCounts = new int[clauses.length];
         order = new int[unionCount];
         Arrays.setAll(order, index -> index);
     }
@@ -131,82 +131,87 @@ final class IntersectionNode implements Node {
         clause.addNodesTo(members, scratch);
     }
 
-    /** Works in phases over all clauses, so that the cache misses of one phase overlap. */
     private int combineBitsets(long target) {
         // Nested nodes use the same pass, so they run before it has operands.
         for (int index = 0; index < clauses.length; index++) {
-            if (clauses[index].loadedNodeCount > 0) {
+            bitsets[index] = 0;
+            if (clauses[index].maxCardinality > 0 && clauses[index].loadedNodeCount > 0) {
                 bitsets[index] = scratch.pushCleared();
                 clauses[index].addNodesTo(bitsets[index], scratch);
             }
         }
         for (int index = 0; index < clauses.length; index++) {
             if (clauses[index].maxCardinality > 0) {
-                collectOperands(index);
+                addClause(clauses[index], bitsets[index]);
+                workspace.pass.endClause(index == unionCount);
             }
         }
         workspace.loader.flush();
-        for (int index = 0; index < clauses.length; index++) {
-            if (clauses[index].maxCardinality > 0 && bitsets[index] != 0) {
-                fillBitset(index);
-            }
-        }
         return workspace.pass.execute(target);
     }
 
-    /** Adds a clause to the pass. Leaves in it only the tags that are neither read in place nor concatenated. */
-    private void collectOperands(int clauseIndex) {
-        Operands clause = clauses[clauseIndex];
-        long values = scratch.push();
-        int valueCount = 0;
+    /**
+     * Adds a clause to the pass, and leaves in it only the tags that are not plain bitsets.
+     *
+     * @param nodeResults 0, or the union of the clause's nodes
+     */
+    private void addClause(Operands clause, long nodeResults) {
+        BitsetUnion union = workspace.union;
+        union.reset();
+        if (nodeResults != 0) {
+            union.add(nodeResults);
+        }
         int remainingCount = 0;
+        boolean hasEditedBitsets = false;
         for (int index = 0; index < clause.loadedTagCount; index++) {
             TagCursor tag = clause.getLoadedTag(index);
-            if (canAppend(tag, valueCount)) {
-                valueCount = tag.appendLists(values, valueCount);
+            long mapped = tag.getMappedBitset();
+            if (mapped != 0 && !tag.hasEdits()) {
+                union.add(mapped);
                 continue;
             }
-            long mapped = tag.getMappedBitset();
             if (mapped != 0) {
                 workspace.loader.add(mapped);
+                hasEditedBitsets = true;
             }
-            if (mapped != 0 && !tag.hasEdits()) {
-                workspace.pass.addOperand(mapped);
-                continue;
-            }
-            // A bitset goes first, where it is copied instead of added.
-            int tagIndex = clause.loadedTags[index];
-            int position = tag.isBitset() ? 0 : remainingCount;
-            clause.loadedTags[remainingCount++] = clause.loadedTags[position];
-            clause.loadedTags[position] = tagIndex;
+            clause.loadedTags[remainingCount++] = clause.loadedTags[index];
         }
         clause.loadedTagCount = remainingCount;
-        valueLists[clauseIndex] = values;
-        valueCounts[clauseIndex] = valueCount;
-        if (clause.loadedNodeCount == 0) {
-            bitsets[clauseIndex] = valueCount > 0 || remainingCount > 0 ? scratch.push() : 0;
+        long bitset = nodeResults;
+        if (union.getCount() >= MIN_UNITED_COUNT) {
+            bitset = bitset != 0 ? bitset : scratch.push();
+            union.writeTo(bitset);
+        } else {
+            for (int index = nodeResults != 0 ? 1 : 0; index < union.getCount(); index++) {
+                workspace.loader.add(union.getSource(index));
+                workspace.pass.addOperand(union.getSource(index));
+            }
+            bitset = bitset != 0 || remainingCount == 0 ? bitset : scratch.pushCleared();
         }
-        if (bitsets[clauseIndex] != 0) {
-            workspace.pass.addOperand(bitsets[clauseIndex]);
+        if (hasEditedBitsets) {
+            workspace.loader.flush();
         }
-        workspace.pass.endClause(clauseIndex == unionCount);
+        if (bitset != 0) {
+            workspace.pass.addOperand(bitset);
+            addTags(clause, bitset);
+        }
     }
 
-    private void fillBitset(int clauseIndex) {
-        Operands clause = clauses[clauseIndex];
-        long bitset = bitsets[clauseIndex];
-        int index = 0;
-        if (clause.loadedNodeCount == 0
-                && clause.loadedTagCount > 0
-                && clause.getLoadedTag(0).isBitset()) {
-            clause.getLoadedTag(index++).copyTo(bitset);
-        } else if (clause.loadedNodeCount == 0) {
-            Bitsets.clear(bitset);
+    private void addTags(Operands clause, long bitset) {
+        long values = scratch.push();
+        int valueCount = 0;
+        for (int index = 0; index < clause.loadedTagCount; index++) {
+            TagCursor tag = clause.getLoadedTag(index);
+            if (tag.getMaxCardinality() > MAX_CONCATENATED_COUNT && tag.getMappedArray() != 0) {
+                ValueLists.scatter(bitset, tag.getMappedArray(), tag.getMaxCardinality());
+            } else if (canAppend(tag, valueCount)) {
+                valueCount = tag.appendLists(values, valueCount);
+            } else {
+                tag.addTo(bitset);
+            }
         }
-        for (; index < clause.loadedTagCount; index++) {
-            clause.getLoadedTag(index).addTo(bitset);
-        }
-        ValueLists.scatter(bitset, valueLists[clauseIndex], valueCounts[clauseIndex]);
+        ValueLists.scatter(bitset, values, valueCount);
+        scratch.pop();
     }
 
     /** One long loop over the concatenated lists of a clause mispredicts its end once, not once per list. */

@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.BitsetLoader;
+import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -34,6 +35,7 @@ final class Workspace implements AutoCloseable {
 
     final Scratch scratch = new Scratch();
     final FusedPass pass = new FusedPass();
+    final BitsetUnion union = new BitsetUnion();
     final BitsetLoader loader = new BitsetLoader();
 
     private final TagCache cache;

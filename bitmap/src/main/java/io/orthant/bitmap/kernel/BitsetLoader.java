@@ -62,7 +62,7 @@ public final class BitsetLoader {
         long stream2 = streams[2] & ADDRESS_MASK;
         long stream3 = streams[3] & ADDRESS_MASK;
         LongVector union = LongVector.zero(SPECIES);
-        for (long offset = 0; offset < Bitsets.BYTES; offset += Bitsets.ALIGNMENT) {
+        for (int offset = 0; offset < Bitsets.BYTES; offset += Bitsets.ALIGNMENT) {
             union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER)
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER))
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER))

@@ -35,20 +35,20 @@ public final class Bitsets {
 
     public static void clear(long target) {
         LongVector zero = LongVector.zero(SPECIES);
-        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             zero.intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
         }
     }
 
     public static void copy(long target, long source) {
-        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER)
                     .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
         }
     }
 
     public static void addAll(long target, long source) {
-        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER)
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER))
                     .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
@@ -56,7 +56,7 @@ public final class Bitsets {
     }
 
     public static void removeAll(long target, long source) {
-        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER)
                     .not()
                     .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER))
@@ -66,7 +66,7 @@ public final class Bitsets {
 
     /** A half adder per bit: leaves the sum in {@code digit} and the new carry in {@code carry}. */
     public static void addCarry(long digit, long carry) {
-        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             long digitAddress = (digit & ADDRESS_MASK) + offset;
             long carryAddress = (carry & ADDRESS_MASK) + offset;
             LongVector digits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digitAddress, ORDER);
@@ -82,7 +82,7 @@ public final class Bitsets {
 
     public static int countIntersection(long left, long right) {
         LongVector counts = LongVector.zero(SPECIES);
-        for (long offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
             counts = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (left & ADDRESS_MASK) + offset, ORDER)
                     .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (right & ADDRESS_MASK) + offset, ORDER))
                     .lanewise(VectorOperators.BIT_COUNT)

@@ -79,8 +79,8 @@ public final class Memory {
         MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, byteCount);
     }
 
-    public static void read(long address, byte[] target) {
-        MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, target, 0, target.length);
+    public static void read(long address, byte[] target, int offset, int count) {
+        MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, target, offset, count);
     }
 
     public static void read(long address, char[] target, int offset, int count) {

@@ -18,6 +18,8 @@ public final class ValueLists {
 
     public static final int OVERRUN_BYTES = Math.max(64, VECTOR_BYTES);
 
+    private static final int SCATTER_STEP = 8;
+
     private ValueLists() {}
 
     public static char getValue(long values, int index) {
@@ -45,10 +47,26 @@ public final class ValueLists {
         } while (position < count * Character.BYTES);
     }
 
-    /** Sets the bit of each value. */
+    /**
+     * Sets the bit of each value. The JIT compiles steps of a constant length to four instructions per value, and a plain
+     * loop to ten (journal/evaluator.md).
+     */
     public static void scatter(long bitset, long values, int count) {
-        for (int index = 0; index < count; index++) {
-            Bitsets.setBit(bitset, getValue(values, index));
+        if (count < SCATTER_STEP) {
+            for (int index = 0; index < count; index++) {
+                Bitsets.setBit(bitset, getValue(values, index));
+            }
+            return;
+        }
+        // The last step may overlap the one before it.
+        long lastStep = values + (long) (count - SCATTER_STEP) * Character.BYTES;
+        for (long step = values; ; step = Math.min(step + SCATTER_STEP * Character.BYTES, lastStep)) {
+            for (int index = 0; index < SCATTER_STEP; index++) {
+                Bitsets.setBit(bitset, getValue(step, index));
+            }
+            if (step >= lastStep) {
+                return;
+            }
         }
     }
 

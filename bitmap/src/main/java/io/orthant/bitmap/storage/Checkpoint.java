@@ -67,12 +67,24 @@ public final class Checkpoint {
         TagCursor changes = new TagCursor(scratch);
         TagCursor members = new TagCursor(scratch);
         NameMerger names = new NameMerger(replacedLayers, TagKey.of(""));
+        FileCursor record = new FileCursor();
+        // A tag that only the oldest replaced file mentions is unchanged.
+        boolean canCopyRecords = replacedLayers.getFirst() instanceof SegmentFile file
+                && !file.exceeds(version.getInterval())
+                && !replaced.hasTombstones();
         boolean hasContainers = false;
         for (TagKey key = names.readNext(); key != null; key = names.readNext()) {
             if (key.equals(TagKey.DELETED_USERS)) {
                 if (!isCompaction()) {
                     writeDeletedUsers(writer, scratch);
                 }
+                continue;
+            }
+            if (names.getLayerCount() == 1
+                    && names.getOldestLayer() == 0
+                    && canCopyRecords
+                    && record.open(replacedLayers.getFirst(), key) instanceof TagState state) {
+                writer.copyRecord(key, state, record);
                 continue;
             }
             boolean exists = changes.open(replaced, key);

@@ -2,10 +2,10 @@ package io.orthant.bitmap.storage;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,18 @@ final class DeltaTags {
 
     /** The records up to the address {@code lastRecord}, in name order. */
     private record Order(int[] records, int lastRecord) {}
+
+    /** The first eight bytes decide most comparisons without a cache miss. */
+    private record Name(long prefix, TagKey key, int record) implements Comparable<Name> {
+        Name(TagKey key, int record) {
+            this(ByteBuffer.wrap(Arrays.copyOf(key.name, Long.BYTES)).getLong(), key, record);
+        }
+
+        @Override
+        public int compareTo(Name other) {
+            return prefix != other.prefix ? Long.compareUnsigned(prefix, other.prefix) : key.compareTo(other.key);
+        }
+    }
 
     final DeltaMemory memory = new DeltaMemory();
 
@@ -217,18 +229,19 @@ final class DeltaTags {
     }
 
     private Order extendOrder(Order old, int newLastRecord) {
-        List<Map.Entry<TagKey, Integer>> added = streamRecords(old.lastRecord, newLastRecord)
+        // In address order, the names are read sequentially.
+        List<Name> added = streamRecords(old.lastRecord, newLastRecord)
                 .sorted()
-                .mapToObj(record -> Map.entry(readKey(record), record))
-                .sorted(Map.Entry.comparingByKey())
+                .mapToObj(record -> new Name(readKey(record), record))
+                .sorted()
                 .toList();
         int[] records = new int[old.records.length + added.size()];
         int copiedCount = 0;
         for (int index = 0; index < added.size(); index++) {
             int position =
-                    findPosition(old.records, copiedCount, added.get(index).getKey());
+                    findPosition(old.records, copiedCount, added.get(index).key());
             System.arraycopy(old.records, copiedCount, records, copiedCount + index, position - copiedCount);
-            records[position + index] = added.get(index).getValue();
+            records[position + index] = added.get(index).record();
             copiedCount = position;
         }
         System.arraycopy(

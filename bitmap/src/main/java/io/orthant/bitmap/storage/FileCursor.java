@@ -14,6 +14,17 @@ final class FileCursor extends LayerCursor {
     /** Sixteen of the longest arrays. More means bitsets, which are read faster later. */
     private static final int MAX_PREFETCH_BYTES = 40 << 10;
 
+    /** A record's header fields, and the addresses of its entries with their keys and of its payloads. */
+    record Extents(
+            long firstChunk,
+            long lastChunk,
+            int entryCount,
+            int keyBytes,
+            boolean hasBitset,
+            long directory,
+            long payloads,
+            int payloadBytes) {}
+
     private @Nullable SegmentFile file;
     private long firstChunk;
     private int entryCount;
@@ -158,6 +169,19 @@ final class FileCursor extends LayerCursor {
         long address = payloads + (long) start * Character.BYTES;
         Objects.requireNonNull(file).checkEnd(address + byteCount);
         return Memory.touch(address, byteCount);
+    }
+
+    /** Returns the extents of the open record. */
+    Extents locateRecord() {
+        boolean hasBitset = false;
+        for (int index = 0; index < entryCount; index++) {
+            hasBitset |= Memory.getInt(entries + (long) index * Integer.BYTES) >>> ENTRY_END_BITS == Containers.BITSET;
+        }
+        int payloadBytes = getEnd(entryCount - 1) * Character.BYTES;
+        Objects.requireNonNull(file).checkEnd(payloads + payloadBytes);
+        long lastKey = keyBytes == 0 || entryCount == 0 ? entryCount - 1 : getKey(entryCount - 1);
+        return new Extents(
+                firstChunk, firstChunk + lastKey, entryCount, keyBytes, hasBitset, entries, payloads, payloadBytes);
     }
 
     /** Returns the end of an entry's payload in 16-bit units; 0 for index -1. */

@@ -10,6 +10,7 @@ final class NameMerger {
     private final @Nullable TagKey[] heads;
 
     private int oldestLayer;
+    private int layerCount;
 
     NameMerger(List<Layer> layers, TagKey from) {
         sources = layers.stream().map(layer -> layer.listNames(from)).toList();
@@ -28,8 +29,10 @@ final class NameMerger {
                 smallest = head;
             }
         }
+        layerCount = 0;
         for (int index = heads.length - 1; smallest != null && index >= 0; index--) {
             if (smallest.equals(heads[index])) {
+                layerCount++;
                 oldestLayer = index;
                 advance(index);
             }
@@ -40,6 +43,11 @@ final class NameMerger {
     /** Returns the index of the first layer that listed the last name. */
     int getOldestLayer() {
         return oldestLayer;
+    }
+
+    /** Returns how many layers listed the last name. */
+    int getLayerCount() {
+        return layerCount;
     }
 
     private void advance(int index) {

@@ -207,7 +207,7 @@ public final class SegmentFile extends Layer {
             long record = locateRecord(Memory.getInt(recordsEnd + (long) ordinal * Integer.BYTES));
             byte[] tagName = new byte[getNameLength(record)];
             checkEnd(record + RECORD_NAME + tagName.length);
-            Memory.read(record + RECORD_NAME, tagName);
+            Memory.read(record + RECORD_NAME, tagName, 0, tagName.length);
             return new TagKey(tagName);
         } finally {
             Reference.reachabilityFence(this);

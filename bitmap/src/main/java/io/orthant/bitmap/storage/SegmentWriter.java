@@ -3,6 +3,7 @@ package io.orthant.bitmap.storage;
 import static io.orthant.bitmap.storage.SegmentFormat.RECORD_ALIGNMENT;
 
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -65,24 +66,12 @@ final class SegmentWriter {
 
     /** Writes the record of a tag, with the entries that were added since the last one. */
     void writeRecord(TagKey key, TagState state) throws IOException {
-        registerRecord(key, state);
         long first = entryCount == 0 ? 0 : chunkIndexes[0];
         long span = entryCount == 0 ? 0 : chunkIndexes[entryCount - 1] - first + 1;
         // Up to twice the entry count, empty entries for the missing chunks take no more space than keys.
         int keyBytes = span <= 2L * entryCount ? 0 : span <= 1L << Integer.SIZE ? Integer.BYTES : Long.BYTES;
         long storedCount = keyBytes == 0 ? span : entryCount;
-        long directoryEnd =
-                getOffset() + SegmentFormat.RECORD_NAME + key.name.length + storedCount * (Integer.BYTES + keyBytes);
-        int padding = (int) (-directoryEnd & (hasBitset ? Bitsets.ALIGNMENT - 1 : Character.BYTES - 1));
-
-        writeNumber(first, Long.BYTES);
-        writeNumber(storedCount, Integer.BYTES);
-        writeNumber(key.name.length, Character.BYTES);
-        writeNumber(state.ordinal() | keyBytes << 4, Byte.BYTES);
-        writeNumber(padding, Byte.BYTES);
-        for (byte next : key.name) {
-            writeNumber(next, Byte.BYTES);
-        }
+        int padding = writeHeader(key, state, first, storedCount, keyBytes, hasBitset);
         for (int index = 0; index < entryCount; index++) {
             if (keyBytes == 0 && index > 0) {
                 for (long missing = chunkIndexes[index - 1] + 1; missing < chunkIndexes[index]; missing++) {
@@ -100,6 +89,21 @@ final class SegmentWriter {
         entryCount = 0;
         payloadLength = 0;
         hasBitset = false;
+    }
+
+    /** Writes the record that {@code source} is open on, without decoding it. */
+    void copyRecord(TagKey key, TagState state, FileCursor source) throws IOException {
+        FileCursor.Extents record = source.locateRecord();
+        int padding = writeHeader(
+                key, state, record.firstChunk(), record.entryCount(), record.keyBytes(), record.hasBitset());
+        copyBytes(record.directory(), (long) record.entryCount() * (Integer.BYTES + record.keyBytes()));
+        writeZeros(padding);
+        copyBytes(record.payloads(), record.payloadBytes());
+        writeZeros((int) (-getOffset() & (RECORD_ALIGNMENT - 1)));
+        if (record.entryCount() > 0) {
+            firstChunk = Math.min(firstChunk, record.firstChunk());
+            lastChunk = Math.max(lastChunk, record.lastChunk());
+        }
     }
 
     /** Writes the name index, the hash table and the footer. Only then does the file pass verification. */
@@ -124,6 +128,34 @@ final class SegmentWriter {
         flush();
         writeNumber(checksum.getValue(), Integer.BYTES);
         flush();
+    }
+
+    /** Writes a record up to its directory, and returns the padding that must follow the directory. */
+    private int writeHeader(TagKey key, TagState state, long first, long storedCount, int keyBytes, boolean isAligned)
+            throws IOException {
+        registerRecord(key, state);
+        long directoryEnd =
+                getOffset() + SegmentFormat.RECORD_NAME + key.name.length + storedCount * (Integer.BYTES + keyBytes);
+        int padding = (int) (-directoryEnd & (isAligned ? Bitsets.ALIGNMENT - 1 : Character.BYTES - 1));
+        writeNumber(first, Long.BYTES);
+        writeNumber(storedCount, Integer.BYTES);
+        writeNumber(key.name.length, Character.BYTES);
+        writeNumber(state.ordinal() | keyBytes << 4, Byte.BYTES);
+        writeNumber(padding, Byte.BYTES);
+        for (byte next : key.name) {
+            writeNumber(next, Byte.BYTES);
+        }
+        return padding;
+    }
+
+    private void copyBytes(long address, long byteCount) throws IOException {
+        for (long offset = 0; offset < byteCount; ) {
+            ensureRemaining();
+            int count = (int) Math.min(byteCount - offset, buffer.remaining());
+            Memory.read(address + offset, buffer.array(), buffer.position(), count);
+            buffer.position(buffer.position() + count);
+            offset += count;
+        }
     }
 
     private void registerRecord(TagKey key, TagState state) throws IOException {

@@ -221,6 +221,11 @@ public final class TagCursor {
         return isBitset() ? payload : 0;
     }
 
+    /** Returns the address of the chunk's {@link #getMaxCardinality} members, or 0 unless they are one array outside the heap. */
+    public long getMappedArray() {
+        return encoding == Containers.ARRAY && (editLayers | maskingLayers) == 0 ? payload : 0;
+    }
+
     public boolean hasEdits() {
         return editLayers != 0;
     }
