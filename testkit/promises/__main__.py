@@ -14,6 +14,7 @@ from cluster import Cluster
 from faults import FaultInjector
 from history import CELLS, Comparison, Fault
 from split_races import race_with_splits
+from staged_races import StagedRaces
 from transport import send_request
 from workload import Workload
 from writers import Session
@@ -48,6 +49,8 @@ def run_workload(arguments: argparse.Namespace, session: Session, cluster: Clust
         workload.stop_clients()
         workload.read_final_state()
         ApiCheck(session).check_statements()
+        if cluster:
+            StagedRaces(cluster, session).run_races()
         race_with_splits(session)
     except TimeoutError as error:
         session.history.events.append(Comparison("recovery", str(error), time.monotonic(), "timeout", "recovered"))

@@ -14,6 +14,8 @@ class Network:
         self.get_process_ids = get_process_ids
         # Pairs of sender and receiver.
         self.cuts: set[tuple[str, str]] = set()
+        # Seconds by pair.
+        self.delays: dict[tuple[str, str], float] = {}
 
     def start_proxy(self, node_id: str, proxy_port: int, target_port: int) -> None:
         listener = socket.create_server(("127.0.0.1", proxy_port))
@@ -49,7 +51,9 @@ class Network:
     def copy_bytes(self, sender: socket.socket, receiver: socket.socket, direction: tuple[str, str]) -> None:
         with contextlib.suppress(OSError):
             receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while content := sender.recv(1 << 18):
+            while content := sender.recv(1 << 20):
+                if delay_seconds := self.delays.get(direction):
+                    time.sleep(delay_seconds)
                 while direction in self.cuts:
                     time.sleep(0.02)
                 receiver.sendall(content)

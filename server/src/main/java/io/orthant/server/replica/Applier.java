@@ -38,7 +38,7 @@ final class Applier {
     private ReadView view;
     private long deltaBytes;
 
-    private long storedBytes;
+    private long fileBytes;
     private long chargedBytes;
     private boolean isLent;
     private boolean isClosed;
@@ -64,11 +64,11 @@ final class Applier {
         return deltaBytes;
     }
 
-    long getStoredBytes() {
+    long getFileBytes() {
         if (!isLent) {
-            storedBytes = state.getStore().getStoredBytes();
+            fileBytes = state.getStore().getStoredBytes() - getDeltaBytes();
         }
-        return storedBytes;
+        return fileBytes;
     }
 
     long getProducerBytes() {

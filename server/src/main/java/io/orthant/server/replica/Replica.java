@@ -142,7 +142,7 @@ final class Replica implements LocalReplica {
                 inSyncNodeIds,
                 raft.isRecovering(),
                 getAppliedIndex(),
-                applier.getStoredBytes(),
+                estimateStoredBytes(),
                 applier.getWriteSampler().getPairCount(),
                 evaluationNanos.sum());
     }
@@ -316,6 +316,12 @@ final class Replica implements LocalReplica {
             totalBytes += entry.payload().length;
         }
         return largestBytes > Applier.SMALL_ENTRY_BYTES ? totalBytes : Math.min(totalBytes, Applier.SMALL_ENTRY_BYTES);
+    }
+
+    /** A delta of sparse IDs is ten times the size of its file, which would split the range for good; its entries are not. */
+    private long estimateStoredBytes() {
+        long entryBytes = raft.getLog().getBytesBetween(persistence.getImageIndex(), getAppliedIndex());
+        return applier.getFileBytes() + Math.min(applier.getDeltaBytes(), entryBytes);
     }
 
     private boolean hasAppliedOwnTerm() {

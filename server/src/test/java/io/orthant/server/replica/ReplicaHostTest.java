@@ -314,6 +314,17 @@ class ReplicaHostTest {
     }
 
     @Test
+    void heapOverheadOfSparseIdsDoesNotCountAsStoredBytes() {
+        long[] userIds =
+                LongStream.range(0, 200).map(index -> index * CHUNK_SIZE).toArray();
+        assertThat(propose(0, createWrite(IdInterval.ALL, 1, UpdateBatch.Kind.ADD, userIds)))
+                .isEqualTo(Outcome.DONE);
+        Replica replica = hosts.get("n1").findReplica(0);
+        assertThat(replica.getStatus().storedBytes())
+                .isBetween(1L, replica.getApplier().getDeltaBytes() / 5);
+    }
+
+    @Test
     void unsavedEntriesOfALargeHeapFitOneLogBatch() {
         MemoryBudget memory = new MemoryBudget(64L << 30);
         memory.setUsedBytes((1 << 30) + 1);
