@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -36,8 +37,9 @@ class StagedRaces:
         self.tag = ""
 
     def run_races(self) -> None:
-        races = [self.isolate_leader_after_acknowledgment, self.deliver_parent_after_right_half] * ROUND_COUNT
-        for race in [*races, self.restore_block_snapshot, self.restore_block_snapshot]:
+        races: list[Callable[..., None]] = [self.restore_block_snapshot] * 2
+        races += [self.isolate_leader_after_acknowledgment, self.deliver_parent_after_right_half] * ROUND_COUNT
+        for race in races:
             try:
                 race(*self.create_range())
             finally:

@@ -158,9 +158,10 @@ def test_repeated_import_fences_the_failed_attempt(
         delayed_requests.append(request)
         raise orthant.TransportError("the connection broke")
 
-    with monkeypatch.context() as patch, pytest.raises(orthant.TransportError):
-        patch.setattr(client, "_send", delay_request)
+    monkeypatch.setattr(client, "_send", delay_request)
+    with pytest.raises(orthant.TransportError):
         client.import_file(tmp_path / "ids", tag="fenced")
+    monkeypatch.undo()
     client.import_file(tmp_path / "other", tag="fenced")
     client.import_file(tmp_path / "ids", tag="fenced")
     client.remove_users("fenced", [1])
