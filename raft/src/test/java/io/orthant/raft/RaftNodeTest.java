@@ -50,6 +50,19 @@ class RaftNodeTest {
     }
 
     @Test
+    void followerDoesNotPromiseACommittedEntryBeforeItsOwnFsync() {
+        Leader leader = group.elect(1);
+        group.stalledDiskIds.add(2);
+
+        long index = group.append(leader);
+        group.runTicks(4);
+
+        assertThat(group.getNode(2).getCommitIndex()).isEqualTo(index);
+        assertThat(leader.hasCommitted(2, index)).isFalse();
+        assertThat(leader.hasCommitted(3, index)).isTrue();
+    }
+
+    @Test
     void leaderWithAStalledDiskAcknowledgesAfterASecondRound() {
         Leader leader = group.elect(1);
         group.stalledDiskIds.add(1);

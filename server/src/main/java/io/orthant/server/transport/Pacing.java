@@ -16,7 +16,7 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
     /** Three times the event loop's cost of a message and its reply, so one sender takes a third of the loop at most. */
     private static final long MIN_REQUEST_NANOS = MICROSECONDS.toNanos(300);
 
-    /** Half of the time after which a coordinator takes a reply for late, and half of a Raft heartbeat period. */
+    /** Half of a Raft heartbeat period, and less than the time after which a relay counts as late. */
     private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(50);
 
     /** The burst covers the appends and responses that one frame of a relay causes, so those wait only at the relay. */
@@ -25,9 +25,22 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
         return new Pacing(nanosPerFrame, 20 * nanosPerFrame, MAX_PAUSE_NANOS);
     }
 
-    /** On two cores a relay serves its cell of 15 nodes about every 35 ms. */
+    /** On two cores a relay serves its cell of 15 nodes about every 40 ms. */
     public static Pacing forWriteFrames(Workers workers) {
-        return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(2_500, workers)), 0, MAX_PAUSE_NANOS);
+        return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(3_000, workers)), 0, MAX_PAUSE_NANOS);
+    }
+
+    /** The burst lets the occasional requests of an entry node wait only at the relay. */
+    public static Pacing forRelayedFrames(Workers workers) {
+        return new Pacing(forWriteFrames(workers).nanosPerItem(), MAX_PAUSE_NANOS, MAX_PAUSE_NANOS);
+    }
+
+    /**
+     * A node that is cut off searches for the leaders of all ranges. The longest pause is a quarter of the silence after
+     * which a search takes a voter for lost.
+     */
+    public static Pacing forLeaderProbes(Workers workers) {
+        return new Pacing(forWriteFrames(workers).nanosPerItem(), MAX_PAUSE_NANOS, MILLISECONDS.toNanos(400));
     }
 
     /**

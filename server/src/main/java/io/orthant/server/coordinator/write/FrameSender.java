@@ -40,11 +40,11 @@ final class FrameSender {
     private Map<String, List<Proposal>> pendingProposals = new LinkedHashMap<>();
 
     /** @param unsentAttemptHandler receives the ID of each attempt that the transport certainly did not send */
-    FrameSender(Environment environment, Transport transport, LongConsumer unsentAttemptHandler) {
+    FrameSender(Environment environment, Transport transport, Pacing pacing, LongConsumer unsentAttemptHandler) {
         this.environment = environment;
         this.transport = transport;
         this.unsentAttemptHandler = unsentAttemptHandler;
-        pacer = new Pacer(environment.loop(), Pacing.forWriteFrames(environment.workers()), this::flushProposals);
+        pacer = new Pacer(environment.loop(), pacing, this::flushProposals);
     }
 
     void sendProposal(String nodeId, Proposal proposal) {

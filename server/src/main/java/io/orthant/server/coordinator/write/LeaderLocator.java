@@ -11,13 +11,18 @@ import io.orthant.server.coordinator.write.WriteMessages.ReplicaReport;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.Route;
 import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacer;
+import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +50,16 @@ final class LeaderLocator {
     private final Transport transport;
     private final ClusterView view;
     private final PeerMonitor peers;
+    private final Pacer probePacer;
 
     /** The latest search of each range that has had one, by first ID. */
     private final Map<Long, Search> searches = new HashMap<>();
 
-    private final Map<String, List<IdInterval>> unsentProbes = new LinkedHashMap<>();
+    private final Map<String, Set<IdInterval>> unsentProbes = new LinkedHashMap<>();
 
-    LeaderLocator(EventLoop loop, Transport transport, ClusterView view, PeerMonitor peers) {
-        this.loop = loop;
+    LeaderLocator(Environment environment, Transport transport, ClusterView view, PeerMonitor peers) {
+        loop = environment.loop();
+        probePacer = new Pacer(loop, Pacing.forLeaderProbes(environment.workers()), this::sendProbes);
         this.transport = transport;
         this.view = view;
         this.peers = peers;
@@ -127,12 +134,10 @@ final class LeaderLocator {
         if (search.round >= MAX_ROUND_EXPONENT / 2) {
             view.requestRefresh(route.getInterval());
         }
-        if (unsentProbes.isEmpty()) {
-            loop.execute(this::sendProbes);
-        }
+        probePacer.requestFlush();
         for (Member member : route.descriptor().configuration().members()) {
             unsentProbes
-                    .computeIfAbsent(member.nodeId(), _ -> new ArrayList<>())
+                    .computeIfAbsent(member.nodeId(), _ -> new LinkedHashSet<>())
                     .add(route.getInterval());
         }
         search.round++;
@@ -151,10 +156,12 @@ final class LeaderLocator {
         });
     }
 
-    private void sendProbes() {
-        unsentProbes.forEach(
-                (nodeId, intervals) -> transport.send(nodeId, Transport.Lane.INTERACTIVE, new LeaderProbe(intervals)));
+    private int sendProbes() {
+        int messageCount = unsentProbes.size();
+        unsentProbes.forEach((nodeId, intervals) ->
+                transport.send(nodeId, Transport.Lane.INTERACTIVE, new LeaderProbe(List.copyOf(intervals))));
         unsentProbes.clear();
+        return messageCount;
     }
 
     private record Answer(int round, @Nullable String leaderNodeId) {}

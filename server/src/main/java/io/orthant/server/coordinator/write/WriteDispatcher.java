@@ -20,6 +20,7 @@ import io.orthant.server.replica.Write;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers;
+import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,8 +44,8 @@ final class WriteDispatcher {
     /** Above a relay's pause plus a commit, so that a healthy relay is rarely pinged. */
     private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(60);
 
-    /** Twice the target p99 of an acknowledgement, and far below an election timeout. */
-    private static final long LATE_REPLY_NANOS = MILLISECONDS.toNanos(100);
+    /** Far above a pause of the sender plus a commit, so that probes do not feed an overload; far below an election. */
+    private static final long LATE_REPLY_NANOS = MILLISECONDS.toNanos(200);
 
     /** Covers a message that was lost without a disconnect. Doubles with each unanswered attempt. */
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(1000);
@@ -68,7 +69,8 @@ final class WriteDispatcher {
     private final PeerMonitor peers;
     private final LeaderLocator locator;
     private final RelaySelector relays;
-    private final FrameSender sender;
+    private final FrameSender leaderSender;
+    private final FrameSender relaySender;
     private final Counter retryCounter;
     private final Map<Long, Attempt> unansweredAttempts = new LinkedHashMap<>();
 
@@ -81,9 +83,13 @@ final class WriteDispatcher {
         this.transport = transport;
         this.view = view;
         peers = new PeerMonitor(loop, transport);
-        locator = new LeaderLocator(loop, transport, view, peers);
+        locator = new LeaderLocator(environment, transport, view, peers);
         relays = new RelaySelector(view, peers, relayNodeCount);
-        sender = new FrameSender(environment, transport, this::handleUnsentAttempt);
+        Workers workers = environment.workers();
+        leaderSender =
+                new FrameSender(environment, transport, Pacing.forWriteFrames(workers), this::handleUnsentAttempt);
+        relaySender =
+                new FrameSender(environment, transport, Pacing.forRelayedFrames(workers), this::handleUnsentAttempt);
         retryCounter = Counter.builder("orthant.write.retries")
                 .description("Parts of write requests that were refused or unanswered and dispatched again")
                 .register(environment.metrics());
@@ -215,7 +221,8 @@ final class WriteDispatcher {
         request.attemptIds.add(attempt.id());
 
         Relay relay = isRelayed ? new Relay(request.hopCount + 1, request.relayDeadlineNanos - now) : null;
-        sender.sendProposal(nodeId, new Proposal(attempt.id(), part.toWrite(), relay));
+        (isRelayed ? relaySender : leaderSender)
+                .sendProposal(nodeId, new Proposal(attempt.id(), part.toWrite(), relay));
     }
 
     /** Marks an attempt as answered, and returns it if its part is still open. */
