@@ -46,3 +46,38 @@ in a handshake was rejected: it loses late evidence when the node crashes again 
 continues at a position far ahead (the wall clock in microseconds) and persists the gap that it skipped. A remembered
 position inside a gap, or ahead of the log, proves a lost history, whenever it arrives. The clock affects only how long
 evidence stays usable.
+
+A peer that learns a new position forgets its evidence. So a node reports no position until the recovery that the evidence
+caused is durable; before that rule, a crash during that one fsync would have erased the evidence. This came from reading the
+code, not from a failing seed.
+
+## Late evidence
+
+A witness that shares no range with the node may first speak to it minutes after the restore, typically in an election. All
+replicas of the node then recovered, although they were current, and a range whose third replica was down lost its majority.
+
+| Option | Outcome |
+|---|---|
+| Store in each replica the position at which it was last confirmed | Needs a new log format. Not built |
+| Run the recovery protocol in the background after every start, without leaving the quorum | Rigorous, but a second mode of the consensus core. Not built |
+| Track confirmation in memory, and delete the gaps once every replica is confirmed | Chosen. The gaps are already in the log, so deleting them is the durable mark |
+
+A replica is confirmed if it has finished a recovery during this boot, or if it has applied an entry of its leader's term and
+all members of its range have reported without evidence. The argument for the second case: a replica promises only to members,
+each promise travels in a frame with its position, and a replica at the leader's term holds all that earlier leaders committed.
+A first version without the condition on the term was unsound on paper: the old disk names old members, and the only witness
+may have joined since.
+
+A position ahead of the log spares no replica, since it also reveals a virtual machine that was restored with its memory.
+The position then jumps 2^32 ahead, so that further witnesses of the same history fall into a gap.
+
+## Followers as witnesses
+
+A block snapshot is undetectable when the leader is the only witness and is unreachable. No rule can close that and keep "two
+intact replicas are enough": to the other two, the state is the same as if the lost write had never reached the restored
+replica. Telling the third replica before each acknowledgement would make every write wait for all three.
+
+But the case was far wider than necessary. Followers exchanged no frames, so even a snapshot that was a day old had one
+witness per range. Now a node sends an empty frame each second to every node that shares a range with it and got no other
+frame. That costs at most two messages per second and replica, and leaves a snapshot that misses less than 2 s of writes.
+`ReplicaHostTest.otherFollowerRevealsAnOldDiskWhileTheLeaderIsDown` and a staged race of the promise check cover it.

@@ -66,7 +66,7 @@ No run gave a wrong answer or lost an acknowledged write.
 | 2 | `cluster start -- OPTION` on an existing cluster ignored the option silently, even `--accept-data-loss` | Refused, with the way to change it |
 | 3 | `cluster add-node` dropped the cluster's server options, such as `--backup-dir` | The new node inherits them |
 | 4 | With one range lost, `cluster start` waited 3 minutes and then stopped every node | The nodes keep running |
-| 5 | With two of three disks erased, no log line says why the ranges stay unavailable | Open; an alert fires after 30 minutes |
+| 5 | With two of three disks erased, no log line says why the ranges stay unavailable | `LostRangeReporter` logs it once a minute |
 
 94 variants of a CSV file and two ID lists (separators, encodings, titles, spreadsheet numbers) were read correctly or
 refused with the cause.
@@ -88,7 +88,16 @@ Eight patches of `testkit/planted-bugs` ran for 60 s each, with the faults that 
 | `no-bounds-check-at-apply` | 0 at first, since splits were too rare to meet a write. 727 with `split_races.py`, which was added for this |
 | `no-tiling-overlap-check`, `ack-at-commit`, `no-rollback-evidence` | 0 |
 
-So a clean run says little about races of a few messages; the [simulator](simulator.md) covers those.
+Random faults do not hit races of a few messages, so `staged_races.py` sets up one for each of those three. It was written with
+knowledge of the protocol, unlike the rest of the checker. Each race ran alone on five nodes at commit 519e480:
+
+| Planted bug | Race | Rounds with a wrong count |
+|---|---|---|
+| `ack-at-commit` | An entry above 256 KiB, which needs a second message to commit; the leader's links are delayed by 30 ms and cut at the acknowledgement | 5 of 5 |
+| `no-tiling-overlap-check` | Two replicas' replies are held while the range splits and its right half moves; then the leader's reply is released | 5 of 6. 0 of 5 until a second count told the coordinator the new route: the controller was usually behind a held link |
+| `no-rollback-evidence` | Hard links keep the files' identity, and their old content is written back; the earlier `old_disk` used a copy, which the node detects by itself | 1 of 1 |
+
+Other races of that kind are still covered only by the [simulator](simulator.md).
 
 ## One-hour soak
 

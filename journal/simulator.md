@@ -42,13 +42,9 @@ The aim was 50 ms. The profile is now flat, with the codec at 25%.
 | 2 in 3,000 | Range stays at four voters | A pending split reserved the range, and the split waited for the repair that the reservation blocked | Such a range is not reserved |
 | 1 in 25,000 | `init` never ends | A node was killed after it had stored a directory without addresses, and then no longer asked its seeds | It joins until it knows an address |
 
-**One bug is open.** A witness that shared no range with a rolled-back node when it started can report the rollback at any
-later time, when all its replicas are current again. They all recover nevertheless. No answer is wrong, but the first contact
-is often an election: the range then has no majority until its failed leader returns. If another replica is being rebuilt at
-that moment, the range needs `--accept-data-loss`. Marking a gap as repaired would close this, and changes the log format.
-Seed 107814 at commit f1db1e8 shows a variant that such a mark would not close: the first evidence of a block snapshot arrives
-9 s after the restart, and stops a replica that is in sync. Skipping replicas that were created or confirmed since that boot
-would close both. It was the only failure in about 15,000 seeds from 100,001 at that commit.
+Seed 107814 at commit f1db1e8, the only failure in about 15,000 seeds from 100,001, left a range without a majority: the first
+evidence of a block snapshot arrived 9 s after the restart, and stopped a replica that was in sync.
+[lost-state.md](lost-state.md#late-evidence) has the fix.
 
 At commit c61eed5, seeds 1 to 100,000 pass. They cover 505 simulated hours, 1.2 million faults, 96,490 losses of state,
 260,226 moves, 5.3 million acknowledged writes and 7.6 million checked queries. The run before it still found a stale count,
@@ -57,7 +53,8 @@ so rarer bugs may remain.
 Message pacing changed every seed's timing, so about 65,000 seeds ran again at commit 0bd5ee5. Seeds 794 and 57397 failed:
 writes to one range kept failing through one node, although in seed 794 all replicas named the same leader. The search for a
 leader ignores claims below the highest term that it has seen, and a term can vanish with a replica's disk. Since commit 4321e29
-the search forgets that term every 28 rounds; both seeds and seeds 1 to 1,500 pass there.
+the search forgets that term every 28 rounds; both seeds and seeds 1 to 1,500 pass there. The first regression test passed without the
+fix, because the write went through a follower; `WriteCoordinatorTest` now sends it through the range's own members.
 
 ## Wrong alarms of the checks
 
@@ -71,7 +68,8 @@ the search forgets that term every 28 rounds; both seeds and seeds 1 to 1,500 pa
 One seed in about 75,000 restored a block snapshot 0.1 s after the leader had been cut off, and replicas diverged, so
 acknowledged writes can be lost. That is the documented case without evidence: followers do not hear from each other, so the
 leader was the only witness. The run now waits for an election before such a restore, so the passing seeds say nothing about
-this case. It is wider than it sounds, since one unreachable node can be enough.
+this case. Followers now report their position to each other, which narrows it to a snapshot that misses under 2 s of writes
+([lost-state.md](lost-state.md#followers-as-witnesses)).
 
 ## Planted bugs
 

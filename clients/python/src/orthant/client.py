@@ -250,7 +250,8 @@ class Client:
             parameters["mode"] = "replace"
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
         identity = (os.getpid(), Path(path).resolve(), tag, replace)
-        producer_id, sequence = _failed_imports.pop(identity, None) or _acquire_producer()
+        failed_producer = _failed_imports.pop(identity, None)
+        producer_id, sequence = failed_producer or _acquire_producer()
         target = f"/v1/import?{urlencode({**parameters, 'producer_id': producer_id, 'sequence': sequence})}"
         try:
             response = self._send(Request(Kind.COMMAND, target, Path(path), timeout))

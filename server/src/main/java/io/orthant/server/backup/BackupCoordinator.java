@@ -122,7 +122,7 @@ public final class BackupCoordinator {
                     }
                 }
                 directory.writeManifest(manifest);
-                return manifest.summarize(name);
+                return manifest.createSummary(name);
             } catch (IOException | RuntimeException e) {
                 deleteFailedBackup(name, directory);
                 throw e;
@@ -141,7 +141,7 @@ public final class BackupCoordinator {
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
             processFiles(name, manifest, VerifyTask::new);
-            return manifest.summarize(name);
+            return manifest.createSummary(name);
         });
     }
 
@@ -171,7 +171,7 @@ public final class BackupCoordinator {
                                 + manifest.sumCounts() + "; stop all writers and restore into a new cluster");
             }
             admin.putMetadata(RESTORE_KEY, null, STEP_TIMEOUT).join();
-            return manifest.summarize(name);
+            return manifest.createSummary(name);
         });
     }
 
@@ -280,7 +280,7 @@ public final class BackupCoordinator {
             TagsResponse page =
                     queries.listTags("", fromTag, TAG_PAGE_SIZE, options).join();
             for (TagCount tag : page.tags()) {
-                counts = counts.plus(ContentCounts.ofTag(tag.tag(), tag.count()));
+                counts = counts.addCounts(ContentCounts.ofTag(tag.tag(), tag.count()));
             }
             fromTag = page.nextTag();
         } while (fromTag != null);
@@ -300,13 +300,13 @@ public final class BackupCoordinator {
     }
 
     private interface BackupOperation {
-        BackupSummary execute() throws IOException;
+        BackupSummary executeOperation() throws IOException;
     }
 
     /** @param fileErrorCode the code for a file that cannot be written, or is missing or damaged */
     private static BackupSummary translateFailures(String name, ErrorCode fileErrorCode, BackupOperation operation) {
         try {
-            return operation.execute();
+            return operation.executeOperation();
         } catch (CompletionException e) {
             throw OrthantException.from(e);
         } catch (IOException e) {

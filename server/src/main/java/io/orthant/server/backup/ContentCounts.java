@@ -26,7 +26,7 @@ public record ContentCounts(long userCount, long pairCount, long tagDigest) {
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
                 cardinality += ids.getCardinality();
             }
-            total = total.plus(
+            total = total.addCounts(
                     update.getKind() == UpdateBatch.Kind.ADD_KNOWN_USERS
                             ? new ContentCounts(cardinality, 0, 0)
                             : ofTag(update.getTag(), cardinality));
@@ -34,7 +34,7 @@ public record ContentCounts(long userCount, long pairCount, long tagDigest) {
         return total;
     }
 
-    ContentCounts plus(ContentCounts other) {
+    ContentCounts addCounts(ContentCounts other) {
         return new ContentCounts(userCount + other.userCount, pairCount + other.pairCount, tagDigest + other.tagDigest);
     }
 }

@@ -70,10 +70,10 @@ public record Manifest(int formatVersion, String backupId, String createdAt, Lis
     }
 
     ContentCounts sumCounts() {
-        return files.stream().map(FileEntry::counts).reduce(ContentCounts.ZERO, ContentCounts::plus);
+        return files.stream().map(FileEntry::counts).reduce(ContentCounts.ZERO, ContentCounts::addCounts);
     }
 
-    BackupSummary summarize(String name) {
+    BackupSummary createSummary(String name) {
         ContentCounts counts = sumCounts();
         long byteCount = files.stream().mapToLong(FileEntry::byteCount).sum();
         return new BackupSummary(name, createdAt, files.size(), byteCount, counts.userCount(), counts.pairCount());

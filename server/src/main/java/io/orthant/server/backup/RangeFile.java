@@ -102,7 +102,7 @@ final class RangeFile {
                 input.readFully(bytes);
                 UpdateBatch batch = UpdateBatch.wrap(bytes);
                 batch.checkStructure(entry.toInterval());
-                counts = counts.plus(ContentCounts.ofBatch(batch));
+                counts = counts.addCounts(ContentCounts.ofBatch(batch));
                 handler.handleBatch(batch);
             }
             if (input.read() >= 0 || !HexFormat.of().formatHex(digest.digest()).equals(entry.sha256())) {
@@ -154,7 +154,7 @@ final class RangeFile {
     private void flushBatch() throws IOException {
         if (!updates.isEmpty()) {
             UpdateBatch batch = updates.build();
-            counts = counts.plus(ContentCounts.ofBatch(batch));
+            counts = counts.addCounts(ContentCounts.ofBatch(batch));
             output.handleBatch(batch);
         }
     }

@@ -65,7 +65,7 @@ final class NodeStore implements WriteAheadLog.Owner {
         return fileNumber <= log.getFileNumber() - MAX_LOG_FILE_COUNT;
     }
 
-    void append(Record logRecord, Runnable onDurable) {
+    void appendRecord(Record logRecord, Runnable onDurable) {
         log.append(logRecord, () -> {
             rollbackDetector.setDurableSequence(log.getDurableSequence());
             onDurable.run();
@@ -74,7 +74,7 @@ final class NodeStore implements WriteAheadLog.Owner {
 
     void writeNodeImage(Runnable onDurable) {
         imageFileNumber = log.getFileNumber();
-        append(
+        appendRecord(
                 new NodeImage(
                         nodeId,
                         new TreeMap<>(tombstones),

@@ -87,7 +87,7 @@ final class RecoveryController {
         store.writeNodeImage(store.getRollbackDetector()::markEvidenceDurable);
     }
 
-    void tick() {
+    void handleTick() {
         if (remainingDataLossTicks > 0) {
             remainingDataLossTicks--;
             replicas.forEach(replica -> replica.getRaft().acceptStateLoss());

@@ -99,7 +99,7 @@ public final class ReplicaHost implements LocalReplicas {
         transport.addDisconnectListener(this::suspectLeader);
         environment.workers().execute(Priority.BACKGROUND, () -> {
             try {
-                StoredNode stored = StoreLoader.load(environment.disk(), environment.nodeId());
+                StoredNode stored = StoreLoader.loadStore(environment.disk(), environment.nodeId());
                 environment.loop().execute(() -> openStore(stored));
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
@@ -191,7 +191,7 @@ public final class ReplicaHost implements LocalReplicas {
 
     void scheduleFlush(Replica replica) {
         if (flushQueue.isEmpty() && isStarted) {
-            environment.loop().execute(this::flush);
+            environment.loop().execute(this::flushReplicas);
         }
         flushQueue.add(replica);
     }
@@ -315,16 +315,16 @@ public final class ReplicaHost implements LocalReplicas {
             }
             announceChange(replica);
         }
-        environment.loop().execute(this::flush);
-        environment.loop().repeat(TICK_NANOS, this::tick);
+        environment.loop().execute(this::flushReplicas);
+        environment.loop().repeat(TICK_NANOS, this::tickReplicas);
         integrityChecker.start();
         lostRangeReporter.start(environment.loop());
         startTasks.forEach(Runnable::run);
     }
 
-    private void tick() {
+    private void tickReplicas() {
         boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
-        getRecovery().tick();
+        getRecovery().handleTick();
         for (Replica replica : replicas.values()) {
             replica.tick(isDiskStalled);
         }
@@ -338,7 +338,7 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    private void flush() {
+    private void flushReplicas() {
         List<Replica> flushed = flushQueue;
         flushQueue = new ArrayList<>();
         flushed.forEach(Replica::flush);
@@ -403,7 +403,7 @@ public final class ReplicaHost implements LocalReplicas {
     private void deleteReplica(Replica replica, boolean isDamaged) {
         replicas.remove(replica.getRangeId());
         getStore().addTombstone(replica.getRangeId(), replica.getRaft().getReplicaId(), isDamaged);
-        replica.getPersistence().delete(isDamaged);
+        replica.getPersistence().deleteReplica(isDamaged);
         getStore().writeNodeImage(() -> {});
         replica.close();
     }

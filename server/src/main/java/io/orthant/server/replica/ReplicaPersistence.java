@@ -34,7 +34,7 @@ final class ReplicaPersistence {
         this.raft = raft;
         this.onWriteDurable = onWriteDurable;
         files = state.getStore().getFiles();
-        store.getSegmentFiles().retain(files);
+        store.getSegmentFiles().retainFiles(files);
     }
 
     /** Until its first image is durable a replica serves reads but takes no part in Raft. */
@@ -79,32 +79,34 @@ final class ReplicaPersistence {
     void writeChanges() {
         LogWrite write = image == null ? null : raft.beginWrite();
         if (write != null) {
-            store.append(new ReplicaWrite(rangeId, write), this::finishWrite);
+            store.appendRecord(new ReplicaWrite(rangeId, write), this::finishWrite);
         }
     }
 
     /** Logs {@code newImage} with the entries after it; {@code newFiles} are its files. */
     void writeImage(RangeImage newImage, List<SegmentFile> newFiles) {
         List<SegmentFile> oldFiles = files;
-        store.getSegmentFiles().retain(newFiles);
+        store.getSegmentFiles().retainFiles(newFiles);
         files = newFiles;
         image = newImage;
         imageFileNumber = store.getLogFileNumber();
-        store.append(new ReplicaImage(raft.getReplicaId(), newImage, raft.beginFullWrite(newImage.index())), () -> {
-            store.getSegmentFiles().release(oldFiles, false);
-            finishWrite();
-            if (!isDurable) {
-                isDurable = true;
-                deferredTasks.forEach(Runnable::run);
-                deferredTasks.clear();
-            }
-        });
+        store.appendRecord(
+                new ReplicaImage(raft.getReplicaId(), newImage, raft.beginFullWrite(newImage.index())), () -> {
+                    store.getSegmentFiles().releaseFiles(oldFiles, false);
+                    finishWrite();
+                    if (!isDurable) {
+                        isDurable = true;
+                        deferredTasks.forEach(Runnable::run);
+                        deferredTasks.clear();
+                    }
+                });
     }
 
     /** @param isDamaged keeps the files under another name, in case no other replica is intact either */
-    void delete(boolean isDamaged) {
+    void deleteReplica(boolean isDamaged) {
         imageFileNumber = store.getLogFileNumber();
-        store.append(new ReplicaDeletion(rangeId), () -> store.getSegmentFiles().release(files, isDamaged));
+        store.appendRecord(
+                new ReplicaDeletion(rangeId), () -> store.getSegmentFiles().releaseFiles(files, isDamaged));
     }
 
     private void finishWrite() {

@@ -54,14 +54,14 @@ final class SegmentFiles {
                 .sum();
     }
 
-    void retain(List<SegmentFile> retained) {
+    void retainFiles(List<SegmentFile> retained) {
         for (SegmentFile file : retained) {
             referenceCounts.merge(file.getName(), 1, Integer::sum);
             files.put(file.getName(), file);
         }
     }
 
-    void release(List<SegmentFile> released, boolean isDamaged) {
+    void releaseFiles(List<SegmentFile> released, boolean isDamaged) {
         for (SegmentFile file : released) {
             String name = file.getName();
             if (referenceCounts.compute(name, (_, count) -> count == null || count == 1 ? null : count - 1) == null) {

@@ -46,10 +46,10 @@ final class StoreLoader {
             image = stored.image();
             log = new RaftLog(image.index(), image.term(), image.descriptor().configuration());
             hardState = stored.write().hardState();
-            replay(stored.write());
+            replayWrite(stored.write());
         }
 
-        void replay(LogWrite write) {
+        void replayWrite(LogWrite write) {
             hardState = write.hardState();
             log.replaceSuffix(write.firstIndex(), write.entries());
         }
@@ -68,13 +68,13 @@ final class StoreLoader {
         this.disk = disk;
     }
 
-    static StoredNode load(Disk disk, String nodeId) throws IOException {
+    static StoredNode loadStore(Disk disk, String nodeId) throws IOException {
         return new StoreLoader(disk).loadNode(nodeId);
     }
 
     private StoredNode loadNode(String nodeId) throws IOException {
         LogReader.Content log = readLogOrQuarantine();
-        log.records().forEach(bytes -> replay(LogRecords.CODEC.decode(bytes)));
+        log.records().forEach(bytes -> replayRecord(LogRecords.CODEC.decode(bytes)));
         NodeImage image = nodeImage;
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
@@ -90,7 +90,7 @@ final class StoreLoader {
         for (String name : disk.listFiles(SegmentFiles.PREFIX)) {
             // Such files may be the last copy if the other replicas are lost too.
             if (image == null || (!intactNames.contains(name) && damagedNames.contains(name))) {
-                quarantine(name);
+                quarantineFile(name);
             } else if (!intactNames.contains(name)) {
                 disk.deleteFile(name);
             }
@@ -117,17 +117,17 @@ final class StoreLoader {
                     "{}; moving all data files aside and rebuilding the replicas from their peers", e.getMessage());
             // Oldest first: a crash in between leaves a log that still fails the check.
             for (String name : LogReader.listFiles(disk)) {
-                quarantine(name);
+                quarantineFile(name);
             }
             return LogReader.Content.EMPTY;
         }
     }
 
-    private void quarantine(String name) throws IOException {
+    private void quarantineFile(String name) throws IOException {
         disk.renameFile(name, SegmentFiles.QUARANTINE_PREFIX + name);
     }
 
-    private void replay(Record logRecord) {
+    private void replayRecord(Record logRecord) {
         switch (logRecord) {
             case NodeImage image -> {
                 nodeImage = image;
@@ -140,7 +140,7 @@ final class StoreLoader {
                 // Without an image the write is one that a later image supersedes.
                 StoredReplica replica = replicas.get(write.rangeId());
                 if (replica != null) {
-                    replica.replay(write.write());
+                    replica.replayWrite(write.write());
                 }
             }
             default -> throw new IllegalStateException("unexpected log record " + logRecord.getClass());

@@ -119,7 +119,7 @@ final class FaultInjector {
 
     void injectFault(SimulatedNode node) {
         Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
-        statistics.increment("fault " + fault);
+        statistics.incrementCounter("fault " + fault);
         simulation.trace(() -> "fault " + fault + " on " + node);
         Runnable repair = beginFault(fault, node);
         // A method reference may be shared between faults, so each gets its own identity.

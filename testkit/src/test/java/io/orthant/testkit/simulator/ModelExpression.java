@@ -24,7 +24,7 @@ record ModelExpression(String text, Meaning meaning) {
             return ofTag(owner, random.nextInt(Users.TAGS_PER_PRODUCER));
         }
         return drawOverTags(random, owner, depth - 1)
-                .combine(random, drawOverTags(random, owner, random.nextInt(depth)));
+                .combineOperands(random, drawOverTags(random, owner, random.nextInt(depth)));
     }
 
     /** Returns a random query that mostly concerns the tags of {@code owner}. */
@@ -33,8 +33,9 @@ record ModelExpression(String text, Meaning meaning) {
         return switch (random.nextInt(10)) {
             case 0 -> ALL;
             case 1 ->
-                new ModelExpression("NOT " + base.text, ALL.apply(" ", base, (all, users) -> all & ~users).meaning);
-            case 2 -> base.combine(random, drawOverTags(random, random.nextInt(Users.PRODUCER_COUNT), 1));
+                new ModelExpression(
+                        "NOT " + base.text, ALL.applyOperator(" ", base, (all, users) -> all & ~users).meaning);
+            case 2 -> base.combineOperands(random, drawOverTags(random, random.nextInt(Users.PRODUCER_COUNT), 1));
             case 3 ->
                 new ModelExpression(
                         "ANY(" + Users.getTagPrefix(owner) + "*)",
@@ -48,11 +49,11 @@ record ModelExpression(String text, Meaning meaning) {
     }
 
     ModelExpression intersect(ModelExpression other) {
-        return apply(" AND ", other, (left, right) -> left & right);
+        return applyOperator(" AND ", other, (left, right) -> left & right);
     }
 
     ModelExpression toggle(ModelExpression other) {
-        return apply(" XOR ", other, (left, right) -> left ^ right);
+        return applyOperator(" XOR ", other, (left, right) -> left ^ right);
     }
 
     @Override
@@ -60,16 +61,16 @@ record ModelExpression(String text, Meaning meaning) {
         return text;
     }
 
-    private ModelExpression combine(RandomGenerator random, ModelExpression other) {
+    private ModelExpression combineOperands(RandomGenerator random, ModelExpression other) {
         return switch (random.nextInt(4)) {
             case 0 -> intersect(other);
             case 1 -> toggle(other);
-            case 2 -> apply(" OR ", other, (left, right) -> left | right);
-            default -> apply(" AND NOT ", other, (left, right) -> left & ~right);
+            case 2 -> applyOperator(" OR ", other, (left, right) -> left | right);
+            default -> applyOperator(" AND NOT ", other, (left, right) -> left & ~right);
         };
     }
 
-    private ModelExpression apply(String operatorText, ModelExpression other, IntBinaryOperator operator) {
+    private ModelExpression applyOperator(String operatorText, ModelExpression other, IntBinaryOperator operator) {
         return new ModelExpression(
                 "(" + text + operatorText + other.text + ")",
                 (producer, state) -> operator.applyAsInt(

@@ -97,11 +97,11 @@ final class ModelProducer {
             Set<CellState> before = statesBefore.get(chunk);
             Set<CellState> states = switch (knowledge) {
                 case NOT_APPLIED -> before;
-                case UNKNOWN -> ReferenceModel.unite(before, write.applyToAll(chunk, before));
+                case UNKNOWN -> ReferenceModel.uniteStates(before, write.applyToAll(chunk, before));
                 case APPLIED -> write.applyToAll(chunk, before);
             };
             for (ModelWrite unordered : unorderedWrites) {
-                states = ReferenceModel.unite(states, unordered.applyToAll(chunk, states));
+                states = ReferenceModel.uniteStates(states, unordered.applyToAll(chunk, states));
             }
             model.setStates(Users.getCell(producer, chunk), states);
         }

@@ -27,7 +27,7 @@ record ModelWrite(
     }
 
     /** Draws any kind of write; {@code maxFillerCount} limits the IDs that only add log volume. */
-    static ModelWrite draw(RandomGenerator random, int producer, int maxFillerCount) {
+    static ModelWrite drawWrite(RandomGenerator random, int producer, int maxFillerCount) {
         int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
         String name = Users.getTagName(producer, tag);
         return switch (random.nextInt(20)) {

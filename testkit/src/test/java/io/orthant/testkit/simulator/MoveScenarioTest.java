@@ -37,8 +37,8 @@ class MoveScenarioTest {
     @Test
     void aReplicaThatReturnsToANodeHasANewId() {
         int oldReplicaId = scenario.getNode("n3").findReplica(0).attest().replicaId();
-        scenario.move(0, "n3", "n4");
-        scenario.move(0, "n4", "n3");
+        scenario.moveReplica(0, "n3", "n4");
+        scenario.moveReplica(0, "n4", "n3");
         scenario.cluster.waitUntilRecovered();
         assertThat(scenario.getNode("n3").findReplica(0).attest().replicaId()).isGreaterThan(oldReplicaId);
     }
@@ -46,8 +46,8 @@ class MoveScenarioTest {
     @Test
     void nothingKeepsARemovedReplicaAndItsFilesReachable() {
         WeakReference<LocalReplica> removed = new WeakReference<>(leader.findReplica(0));
-        scenario.count(IdInterval.ALL);
-        scenario.move(0, "n1", "n4");
+        scenario.countInterval(IdInterval.ALL);
+        scenario.moveReplica(0, "n1", "n4");
         scenario.runForMillis(10_000);
 
         System.gc();
@@ -57,9 +57,9 @@ class MoveScenarioTest {
 
     @Test
     void aTombstoneRefusesTheOldSnapshotAfterARestart() {
-        scenario.move(0, "n3", "n4");
+        scenario.moveReplica(0, "n3", "n4");
         SnapshotOffer offer = scenario.listMessagesTo("n4", SnapshotOffer.class).getLast();
-        scenario.move(0, "n4", "n3");
+        scenario.moveReplica(0, "n4", "n3");
         scenario.simulation.waitUntil(() -> target.findReplica(0) == null, Scenario.TIMEOUT);
         scenario.runForMillis(100);
         target.getMachine().cutPower();
@@ -95,7 +95,7 @@ class MoveScenarioTest {
                         .isVoter())
                 .isFalse();
         leader.getMachine().killProcess();
-        scenario.update(IdInterval.ALL);
+        scenario.updateInterval(IdInterval.ALL);
     }
 
     @Test
@@ -103,7 +103,7 @@ class MoveScenarioTest {
         scenario.dropEnvelopes((_, receiverNodeId, envelope) -> receiverNodeId.equals("n2")
                 && envelope.message() instanceof RaftMessage.Append append
                 && append.entries().isEmpty());
-        scenario.update(IdInterval.ALL);
+        scenario.updateInterval(IdInterval.ALL);
         leader.getMachine().killProcess();
         scenario.dropEnvelopes((senderNodeId, _, envelope) -> envelope.rangeId() == 0
                 && (envelope.message() instanceof RaftMessage.Append
@@ -112,22 +112,22 @@ class MoveScenarioTest {
         scenario.simulation.waitUntil(successor::isLeader, Scenario.TIMEOUT);
         assertThat(successor.attest().commitIndex())
                 .isLessThan(scenario.getNode("n3").findReplica(0).attest().commitIndex());
-        scenario.count(IdInterval.ALL);
+        scenario.countInterval(IdInterval.ALL);
     }
 
     @Test
     void aStaleSnapshotKeepsTheEntriesThatAFollowerHasMatched() {
-        scenario.move(0, "n3", "n4");
+        scenario.moveReplica(0, "n3", "n4");
         SnapshotOffer offer = scenario.listMessagesTo("n4", SnapshotOffer.class).getLast();
         scenario.simulation.getNetwork().isolateNode("n2");
-        scenario.update(IdInterval.ALL);
+        scenario.updateInterval(IdInterval.ALL);
         long commitIndex = target.findReplica(0).attest().commitIndex();
         scenario.dropEnvelopes((_, receiverNodeId, envelope) -> receiverNodeId.equals("n4") && envelope.rangeId() == 0);
         scenario.replayMessage("n1", "n4", offer);
         assertThat(target.findReplica(0).attest().commitIndex()).isEqualTo(commitIndex);
         leader.getMachine().killProcess();
         scenario.simulation.getNetwork().healLinks();
-        scenario.count(IdInterval.ALL);
+        scenario.countInterval(IdInterval.ALL);
     }
 
     @Test
@@ -144,7 +144,7 @@ class MoveScenarioTest {
                             (_, _) -> {});
         }
         scenario.runForMillis(3500);
-        scenario.update(IdInterval.ALL);
+        scenario.updateInterval(IdInterval.ALL);
         SimulatedNode successor = scenario.cluster.findLeader(0);
         long commitIndex = successor.findReplica(0).attest().commitIndex();
         scenario.simulation.getNetwork().healLinks();
@@ -172,8 +172,8 @@ class MoveScenarioTest {
     @Test
     void anOlderGenerationDoesNotReplaceARoute() {
         RangeDescriptor unsplit = leader.findReplica(0).getDescriptor();
-        scenario.split(RIGHT_RANGE_ID);
-        scenario.count(IdInterval.ALL);
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.countInterval(IdInterval.ALL);
         ClusterView view = scenario.getEndpoint().findCore().getView();
         view.learnRoute(unsplit, "n1");
         assertThat(view.findRoute(RIGHT_HALF.firstId()).getInterval()).isEqualTo(RIGHT_HALF);
@@ -195,8 +195,8 @@ class MoveScenarioTest {
             scenario.getNode(nodeId).getMachine().cutPower();
             scenario.getNode(nodeId).start();
         }
-        scenario.update(IdInterval.ALL);
-        scenario.count(IdInterval.ALL);
+        scenario.updateInterval(IdInterval.ALL);
+        scenario.countInterval(IdInterval.ALL);
         assertThat(scenario.cluster.findLeader(RangeDescriptor.SYSTEM_RANGE_ID)).isNull();
     }
 
@@ -229,7 +229,7 @@ class MoveScenarioTest {
 
     @Test
     void aCountDoesNotWaitForAPausedLeader() {
-        scenario.count(IdInterval.ALL);
+        scenario.countInterval(IdInterval.ALL);
         leader.pause();
         assertThat(scenario.simulation.awaitResult(
                         scenario.clients.sendCount(scenario.getEndpoint(), IdInterval.ALL, Duration.ofMillis(100))))

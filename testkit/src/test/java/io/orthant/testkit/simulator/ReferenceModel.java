@@ -90,7 +90,7 @@ final class ReferenceModel {
 
     private final List<Read> reads = new ArrayList<>();
 
-    static Set<CellState> unite(Set<CellState> first, Set<CellState> second) {
+    static Set<CellState> uniteStates(Set<CellState> first, Set<CellState> second) {
         if (first.containsAll(second)) {
             return first;
         }
@@ -112,7 +112,7 @@ final class ReferenceModel {
     void setStates(int cell, Set<CellState> states) {
         statesByCell.set(cell, states);
         for (Read read : reads) {
-            read.statesByCell.set(cell, unite(read.statesByCell.get(cell), states));
+            read.statesByCell.set(cell, uniteStates(read.statesByCell.get(cell), states));
         }
     }
 }

@@ -10,11 +10,11 @@ import java.util.stream.Collectors;
 final class RunStatistics {
     private final Map<String, LongAdder> countsByName = new ConcurrentSkipListMap<>();
 
-    void increment(String name) {
-        add(name, 1);
+    void incrementCounter(String name) {
+        addToCounter(name, 1);
     }
 
-    void add(String name, long count) {
+    void addToCounter(String name, long count) {
         countsByName.computeIfAbsent(name, _ -> new LongAdder()).add(count);
     }
 

@@ -67,8 +67,8 @@ final class ScaleRun {
         // 100 MB is the size of one range of the reference workload.
         simulation.awaitResult(admin.prepareImport(new IdInterval(0, USER_COUNT - 1), RANGE_COUNT * 100_000_000L));
         cluster.waitUntilRecovered();
-        statistics.add("ranges", cluster.collectDescriptors().size() - 1);
-        statistics.add(
+        statistics.addToCounter("ranges", cluster.collectDescriptors().size() - 1);
+        statistics.addToCounter(
                 "nodes with a replica",
                 cluster.getNodes().stream()
                         .filter(node -> !node.getReplicas().isEmpty())
@@ -103,7 +103,7 @@ final class ScaleRun {
         long startNanos = simulation.getNanoTime();
         node.<Object>sendRequest(kind, TIMEOUT, request, (_, error) -> {
             boolean isSlow = simulation.getNanoTime() - startNanos > 100_000_000;
-            statistics.increment(
+            statistics.incrementCounter(
                     kind + (error != null ? " " + error.getCode() : isSlow ? " over 100 ms" : " within 100 ms"));
         });
     }

@@ -38,7 +38,7 @@ final class Scenario {
         cluster.initialize();
         placeRange(RangeDescriptor.SYSTEM_RANGE_ID, List.of("n6", "n5", "n4"));
         placeRange(0, List.of("n1", "n2", "n3"));
-        update(IdInterval.ALL);
+        updateInterval(IdInterval.ALL);
         simulation
                 .getNetwork()
                 .setObserver((_, receiverNodeId, _, message, _) ->
@@ -54,19 +54,19 @@ final class Scenario {
         return getNode("n6");
     }
 
-    void update(IdInterval interval) {
+    void updateInterval(IdInterval interval) {
         assertThat(clients.tryUpdate(getEndpoint(), interval))
                 .as("update of %s", interval)
                 .isTrue();
     }
 
-    void count(IdInterval interval) {
+    void countInterval(IdInterval interval) {
         assertThat(clients.tryCount(getEndpoint(), interval))
                 .as("count of %s", interval)
                 .isTrue();
     }
 
-    void split(long rangeId) {
+    void splitRange(long rangeId) {
         simulation.awaitResult(getEndpoint().findCore().getAdmin().split(rangeId << IdInterval.CHUNK_BITS, TIMEOUT));
     }
 
@@ -74,7 +74,7 @@ final class Scenario {
         return getEndpoint().findCore().getAdmin().move(rangeId, fromNodeId, toNodeId, TIMEOUT);
     }
 
-    void move(long rangeId, String fromNodeId, String toNodeId) {
+    void moveReplica(long rangeId, String fromNodeId, String toNodeId) {
         simulation.awaitResult(beginMove(rangeId, fromNodeId, toNodeId));
     }
 
@@ -101,8 +101,8 @@ final class Scenario {
     void splitWithoutThirdReplica() {
         dropEnvelopes((_, receiverNodeId, envelope) -> receiverNodeId.equals("n3") && envelope.rangeId() == 0);
         runForMillis(1000);
-        split(RIGHT_RANGE_ID);
-        update(IdInterval.ALL);
+        splitRange(RIGHT_RANGE_ID);
+        updateInterval(IdInterval.ALL);
         assertThat(getNode("n3").findReplica(0).getDescriptor().interval()).isEqualTo(IdInterval.ALL);
     }
 
@@ -144,7 +144,7 @@ final class Scenario {
                     .map(Member::nodeId)
                     .toList();
             if (!voters.contains(nodeId)) {
-                move(
+                moveReplica(
                         rangeId,
                         voters.stream()
                                 .filter(voter -> !nodeIds.contains(voter))

@@ -100,9 +100,10 @@ final class SeedRun {
         }
         tracePhase("isolation");
         new AvailabilityCheck(cluster, clients, random).checkIsolation();
-        statistics.add("ranges at the end", cluster.collectDescriptors().size() - 1);
-        statistics.add("simulated milliseconds", simulation.getNanoTime() / 1_000_000);
-        statistics.add("events", simulation.getEventCount());
+        statistics.addToCounter(
+                "ranges at the end", cluster.collectDescriptors().size() - 1);
+        statistics.addToCounter("simulated milliseconds", simulation.getNanoTime() / 1_000_000);
+        statistics.addToCounter("events", simulation.getEventCount());
     }
 
     /** The operator repeats {@code init} on the same node until it succeeds. */
@@ -122,7 +123,7 @@ final class SeedRun {
     private void outlastFailureDetection(FaultInjector faults) {
         SimulatedNode target = cluster.drawNode(random);
         tracePhase("long outage of " + target);
-        statistics.increment("long outages");
+        statistics.incrementCounter("long outages");
         faults.stop();
         simulation.getNetwork().isolateNode(target.getNodeId());
         simulation.runFor(Duration.ofSeconds(40));
@@ -134,7 +135,7 @@ final class SeedRun {
     /** Moves the whole cluster to new disks, so that every replica is suspected of a rollback at once. */
     private void copyAllDisks(FaultInjector faults, Workload workload) {
         tracePhase("copy of all disks");
-        statistics.increment("copies of all disks");
+        statistics.incrementCounter("copies of all disks");
         for (SimulatedNode node : cluster.getNodes()) {
             node.getMachine().cutPower();
             SimulatedDisk disk = node.getMachine().getDisk();
@@ -166,7 +167,7 @@ final class SeedRun {
         }
         runForUpTo(3);
         tracePhase(loss + " on " + target + (hasLaggard ? " while " + laggard + " lags" : ""));
-        statistics.increment("loss " + loss);
+        statistics.incrementCounter("loss " + loss);
         // After a power loss, the peers know of the target only what they had made durable.
         List<SimulatedNode> stoppedNodes = random.nextInt(4) == 0 ? cluster.getNodes() : List.of();
         stoppedNodes.forEach(node -> node.getMachine().cutPower());

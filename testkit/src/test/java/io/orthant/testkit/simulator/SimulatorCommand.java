@@ -90,7 +90,7 @@ public final class SimulatorCommand implements Callable<Integer> {
             }
             try {
                 new SeedRun(seed, statistics).run();
-                statistics.increment("passed seeds");
+                statistics.incrementCounter("passed seeds");
             } catch (RuntimeException | Error e) {
                 failureCount.incrementAndGet();
                 System.out.println("seed " + seed + " failed: " + e.getMessage());

@@ -44,10 +44,10 @@ class SplitScenarioTest {
 
     @Test
     void replayingASplitKeepsTheTermOfTheRightHalf() {
-        scenario.split(RIGHT_RANGE_ID);
+        scenario.splitRange(RIGHT_RANGE_ID);
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n2", "n1", "n3"));
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n1", "n2", "n3"));
-        scenario.update(RIGHT_HALF);
+        scenario.updateInterval(RIGHT_HALF);
         scenario.runForMillis(100);
         ReplicaStatus before = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         scenario.simulation.getNetwork().isolateNode("n3");
@@ -62,8 +62,8 @@ class SplitScenarioTest {
     @Test
     void aRightHalfThatWasRemovedBeforeTheSplitAppliesIsDeleted() {
         scenario.splitWithoutThirdReplica();
-        scenario.move(RIGHT_RANGE_ID, "n3", "n4");
-        scenario.update(RIGHT_HALF);
+        scenario.moveReplica(RIGHT_RANGE_ID, "n3", "n4");
+        scenario.updateInterval(RIGHT_HALF);
         scenario.healAndCheck();
         scenario.simulation.waitUntil(() -> laggard.findReplica(RIGHT_RANGE_ID) == null, Scenario.TIMEOUT);
     }
@@ -72,7 +72,7 @@ class SplitScenarioTest {
     void aRightHalfThatWasAddedAgainBeforeTheSplitAppliesGetsItsNewReplicaId() {
         int oldReplicaId = laggard.findReplica(0).attest().replicaId();
         scenario.splitWithoutThirdReplica();
-        scenario.move(RIGHT_RANGE_ID, "n3", "n4");
+        scenario.moveReplica(RIGHT_RANGE_ID, "n3", "n4");
         CompletableFuture<Void> moveBack = scenario.beginMove(RIGHT_RANGE_ID, "n4", "n3");
         scenario.runForMillis(2000);
         assertThat(moveBack).isNotDone();
@@ -86,7 +86,7 @@ class SplitScenarioTest {
     void aSnapshotThatOverlapsTheUnsplitParentIsRefused() {
         int replicaId = laggard.findReplica(0).attest().replicaId();
         scenario.splitWithoutThirdReplica();
-        scenario.move(RIGHT_RANGE_ID, "n2", "n4");
+        scenario.moveReplica(RIGHT_RANGE_ID, "n2", "n4");
         SnapshotOffer offer = scenario.listMessagesTo("n4", SnapshotOffer.class).getLast();
         scenario.replayMessage(
                 scenario.cluster.findLeader(RIGHT_RANGE_ID).getNodeId(),
@@ -99,8 +99,8 @@ class SplitScenarioTest {
     void repeatedRightmostSplitsSendNoSnapshotToALaggingFollower() {
         laggard.getMachine().getDisk().setSyncLatencyNanos(100_000_000);
         for (long rangeId = 1; rangeId <= 8; rangeId++) {
-            scenario.update(IdInterval.ALL);
-            scenario.split(rangeId);
+            scenario.updateInterval(IdInterval.ALL);
+            scenario.splitRange(rangeId);
         }
         scenario.healAndCheck();
         assertThat(laggard.getReplicas()).hasSize(9);

@@ -92,14 +92,14 @@ final class Workload {
         boolean isAnonymous = producer == 0 && client.allowsAnonymousWrite() && random.nextBoolean();
         ModelWrite write = isAnonymous
                 ? ModelWrite.drawUpdate(random, producer, maxFillerCount)
-                : ModelWrite.draw(random, producer, maxFillerCount);
+                : ModelWrite.drawWrite(random, producer, maxFillerCount);
         sendAttempt(producer, client.beginRequest(write, isAnonymous), isAnonymous);
     }
 
     private void sendAttempt(int producer, ModelProducer.Request request, boolean isAnonymous) {
         request.sendAttempt(drawEndpoint(), drawTimeout())
                 .thenAccept(isAcknowledged -> {
-                    statistics.increment(isAcknowledged ? "acknowledged writes" : "failed write attempts");
+                    statistics.incrementCounter(isAcknowledged ? "acknowledged writes" : "failed write attempts");
                     if (isAcknowledged) {
                         if (!isAnonymous) {
                             acknowledgedRequests.add(request);
@@ -137,7 +137,7 @@ final class Workload {
 
     private void sendQuery(int producer) {
         reader.sendRandomQuery(drawEndpoint(), producer, drawTimeout())
-                .thenAccept(hasResult -> statistics.increment(hasResult ? "checked queries" : "failed queries"));
+                .thenAccept(hasResult -> statistics.incrementCounter(hasResult ? "checked queries" : "failed queries"));
     }
 
     private void sendSplit() {
@@ -162,7 +162,7 @@ final class Workload {
                             "move range " + range.getRangeId() + " from " + source + " to " + target,
                             timeout,
                             core -> core.getAdmin().move(range.getRangeId(), source, target, timeout),
-                            (_, error) -> statistics.increment(
+                            (_, error) -> statistics.incrementCounter(
                                     error == null ? "completed moves" : "refused or failed moves"));
         }
     }
