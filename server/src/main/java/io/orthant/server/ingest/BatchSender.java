@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * so they overlap only if they commute: all add, or all remove. One thread at a time may call it.
  */
 final class BatchSender {
-    /** Hides the two fsync rounds of a batch behind the transfer and application of the others. */
+    /** Hides the fsync of a batch behind the transfer and application of the others. */
     private static final int MAX_IN_FLIGHT_COUNT = 16;
+
+    /** Fits the memory of one import, with the parts that the batches are cut into. */
+    private static final int MAX_IN_FLIGHT_BYTES = 6 << 20;
 
     private static final long OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -53,6 +56,7 @@ final class BatchSender {
 
     void sendBatch(ImportBatch batch, IdInterval interval) {
         while (pendingBatches.size() >= MAX_IN_FLIGHT_COUNT
+                || getPendingBytes() >= MAX_IN_FLIGHT_BYTES
                 || (!pendingBatches.isEmpty()
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
@@ -104,6 +108,12 @@ final class BatchSender {
                         : durableCount + " pairs are imported, among them all through " + durablePosition
                                 + ", and more may be")
                 + "; repeating the import is safe";
+    }
+
+    private long getPendingBytes() {
+        return pendingBatches.stream()
+                .mapToLong(pending -> pending.batch().updates().getBytes().length)
+                .sum();
     }
 
     private void awaitOldestBatch() {

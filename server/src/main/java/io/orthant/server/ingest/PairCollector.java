@@ -1,6 +1,5 @@
 package io.orthant.server.ingest;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import java.util.ArrayList;
@@ -10,11 +9,11 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Groups rows by tag into batches. A group of rows becomes all its additions, followed by the removals that no later row of
- * the group undoes. That has the effect of the rows in their order, and lets most batches commute.
+ * Groups rows by tag into batches. A batch holds all additions of its rows, followed by the removals that no later row
+ * undoes, which has the effect of the rows in their order.
  */
 final class PairCollector {
-    /** A row takes 20 bytes here, and 2 to 12 once encoded. */
+    /** A row takes 20 bytes here, and 2 to 12 once encoded. Smaller batches repeat more tag names. */
     private static final int MAX_ROW_COUNT = 1 << 17;
 
     /** Holds about 25,000 tags of ordinary length. */
@@ -29,13 +28,7 @@ final class PairCollector {
     private long[] signedIds = new long[tagNumbers.length];
 
     private int rowCount;
-    private boolean hasRemovalRow;
-
-    // The content of updates.
-    private int submittedCount;
-    private int containerCount;
-    private boolean hasAdds;
-    private boolean hasRemoves;
+    private int removalCount;
 
     /**
      * Returns a number for the next call of {@link #addRow}.
@@ -53,7 +46,7 @@ final class PairCollector {
         }
         tagNumbers[rowCount] = tagNumber;
         signedIds[rowCount] = kind == Kind.ADD ? userId : ~userId;
-        hasRemovalRow |= kind != Kind.ADD;
+        removalCount += kind == Kind.ADD ? 0 : 1;
         if (++rowCount == MAX_ROW_COUNT || tags.getByteCount() > MAX_TABLE_BYTES) {
             encodeRows();
         }
@@ -61,9 +54,8 @@ final class PairCollector {
 
     /** Returns the batches of all rows, without their end positions. */
     List<ImportBatch> finishBatches() {
-        encodeRows();
-        if (!updates.isEmpty()) {
-            finishBatch();
+        if (rowCount > 0) {
+            encodeRows();
         }
         return batches;
     }
@@ -71,19 +63,20 @@ final class PairCollector {
     private void encodeRows() {
         long[] groupedIds = new long[rowCount];
         int[] ends = groupRowsByTag(groupedIds);
-        for (Kind kind : hasRemovalRow ? List.of(Kind.ADD, Kind.REMOVE) : List.of(Kind.ADD)) {
+        for (Kind kind : removalCount > 0 ? List.of(Kind.ADD, Kind.REMOVE) : List.of(Kind.ADD)) {
             for (int tagNumber = 0; tagNumber < ends.length; tagNumber++) {
                 int start = tagNumber == 0 ? 0 : ends[tagNumber - 1];
                 int count = kind == Kind.ADD
                         ? selectAdditions(groupedIds, start, ends[tagNumber])
                         : selectRemovals(groupedIds, start, ends[tagNumber]);
-                appendIds(kind, tags.getUtf8Name(tagNumber), count);
+                if (count > 0) {
+                    updates.append(kind, tags.getUtf8Name(tagNumber), signedIds, count);
+                }
             }
         }
-        // The last batch also counts the rows of earlier ones, so the total of a partial import is a lower bound.
-        submittedCount += rowCount;
+        batches.add(new ImportBatch(updates.build(), rowCount, removalCount < rowCount, removalCount > 0, ""));
         rowCount = 0;
-        hasRemovalRow = false;
+        removalCount = 0;
         tags = new TagTable();
     }
 
@@ -129,33 +122,5 @@ final class PairCollector {
             signedIds[count++] = userId;
         }
         return count;
-    }
-
-    /** Encodes the first {@code count} of {@code signedIds}, in as many batches as their containers need. */
-    private void appendIds(Kind kind, byte[] utf8Tag, int count) {
-        Arrays.sort(signedIds, 0, count);
-        for (int remainingCount = count; remainingCount > 0; ) {
-            if (ImportBatch.isFull(updates.getByteCount(), containerCount, updates.getPairCount())) {
-                finishBatch();
-            }
-            int length = 1;
-            containerCount++;
-            for (; length < remainingCount && containerCount < ImportBatch.MAX_CONTAINER_COUNT; length++) {
-                containerCount += (signedIds[length] ^ signedIds[length - 1]) >>> IdInterval.CHUNK_BITS == 0 ? 0 : 1;
-            }
-            updates.append(kind, utf8Tag, signedIds, length);
-            hasAdds |= kind == Kind.ADD;
-            hasRemoves |= kind == Kind.REMOVE;
-            remainingCount -= length;
-            System.arraycopy(signedIds, length, signedIds, 0, remainingCount);
-        }
-    }
-
-    private void finishBatch() {
-        batches.add(new ImportBatch(updates.build(), submittedCount, hasAdds, hasRemoves, ""));
-        submittedCount = 0;
-        containerCount = 0;
-        hasAdds = false;
-        hasRemoves = false;
     }
 }

@@ -17,6 +17,12 @@ import java.util.Arrays;
 
 /** Reads one portable Roaring bitmap, or a bundle of named ones, into batches. */
 final class RoaringImportReader {
+    /** A batch usually goes to one range, whose other updates wait 2 to 15 ms behind it. */
+    private static final int BATCH_BYTES = 384 << 10;
+
+    /** A full chunk encodes to a few bytes but takes time to apply; this many pairs equal 8 MiB of bitsets. */
+    private static final long MAX_BATCH_PAIR_COUNT = 1 << 26;
+
     private static final byte[] BUNDLE_MAGIC = "ORB1".getBytes(UTF_8);
 
     private final InputStream input;
@@ -25,7 +31,6 @@ final class RoaringImportReader {
     private final IdSet.Builder ids = new IdSet.Builder();
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
     private long entryNumber;
-    private int containerCount;
 
     RoaringImportReader(InputStream input, ImportBatch.Sink sink) {
         this.input = input;
@@ -68,11 +73,8 @@ final class RoaringImportReader {
         boolean hasMore;
         do {
             hasMore = reader.readChunk(ids);
-            containerCount += hasMore ? 1 : 0;
-            boolean isFull = ImportBatch.isFull(
-                    updates.getByteCount() + ids.getByteCount(),
-                    containerCount,
-                    updates.getPairCount() + ids.getCardinality());
+            boolean isFull = updates.getByteCount() + ids.getByteCount() >= BATCH_BYTES
+                    || updates.getPairCount() + ids.getCardinality() >= MAX_BATCH_PAIR_COUNT;
             if (isFull || !hasMore) {
                 updates.append(Kind.ADD, tag, ids.build());
             }
@@ -93,7 +95,6 @@ final class RoaringImportReader {
 
     private void flushBatch() {
         UpdateBatch batch = updates.build();
-        containerCount = 0;
         String position = "byte " + reader.getByteOffset() + (entryNumber > 0 ? " of bundle entry " + entryNumber : "");
         sink.acceptBatch(new ImportBatch(batch, batch.getPairCount(), true, false, position));
     }

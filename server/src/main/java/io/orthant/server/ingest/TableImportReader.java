@@ -119,7 +119,7 @@ public final class TableImportReader {
         }
         List<ImportBatch> batches = result.batches();
         for (int index = 0; index < batches.size(); index++) {
-            // A block's batches are ordered by tag, so only the last one completes its lines.
+            // Only the last batch of a block is known to end with a line.
             long endLine = lineCount + (index + 1 == batches.size() ? result.lineCount() : 0);
             sink.acceptBatch(batches.get(index).withEndPosition(layout.describeRow(endLine)));
             hasSentBatch = true;

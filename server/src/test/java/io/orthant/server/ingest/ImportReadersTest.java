@@ -173,27 +173,16 @@ class ImportReadersTest {
     }
 
     @Test
-    void limitsTheContainersOfABatch() throws IOException {
-        int idCount = 3 * ImportBatch.MAX_CONTAINER_COUNT + 1;
-        StringBuilder text = new StringBuilder();
-        for (long index = 0; index < idCount; index++) {
-            text.append(index << 16).append('\n');
-        }
+    void batchesCoverAllRowsAndNameTheLineThroughWhichTheyAreComplete() throws IOException {
+        int rowCount = 300_000;
+        byte[] bytes = "user_id\n".concat("7\n".repeat(rowCount)).getBytes(UTF_8);
         List<ImportBatch> batches = new ArrayList<>();
-        new TableImportReader(
-                        openContent(text.toString().getBytes(UTF_8)),
-                        "a",
-                        Runnable::run,
-                        TableImportReader.BLOCK_BYTES,
-                        batches::add)
-                .readRows();
+        new TableImportReader(openContent(bytes), "a", Runnable::run, 400_000, batches::add).readRows();
 
-        assertThat(batches)
-                .extracting(batch -> batch.updates().getPairCount())
-                .containsExactly(16_384L, 16_384L, 16_384L, 1L);
+        assertThat(batches).extracting(ImportBatch::submittedCount).containsExactly(131_072L, 68_928L, 100_000L);
         assertThat(batches)
                 .extracting(ImportBatch::endPosition)
-                .containsExactly("line 0", "line 0", "line 0", "line " + idCount);
+                .containsExactly("line 1", "line 200001", "line 300001");
     }
 
     @Test
