@@ -51,8 +51,9 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
         return new Pacing(MICROSECONDS.toNanos(400), 0, MILLISECONDS.toNanos(6));
     }
 
-    public static long getNanosPerReadFrame(Workers workers) {
-        return Math.max(MIN_REQUEST_NANOS, scaleToCores(600, workers));
+    /** On two cores an aggregator serves its cell of 15 nodes about every 9 ms. */
+    public static Pacing forReadFrames(Workers workers) {
+        return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(600, workers)), 0, MAX_PAUSE_NANOS);
     }
 
     /** The values were measured on two cores. They fall quickly, because a spare core takes the kernel's share. */

@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,27 +29,18 @@ final class Batcher {
     private final class ScopeQueue {
         final Scope scope;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
+        final Pacer pacer = new Pacer(loop, pacing, this::flush);
         int inFlightCount;
-        boolean isFlushScheduled;
 
         ScopeQueue(Scope scope) {
             this.scope = scope;
         }
 
-        /** Flushing in a later task lets the queries of one loop iteration share a batch. */
-        void scheduleFlush() {
-            if (isFlushScheduled || inFlightCount >= MAX_BATCHES_IN_FLIGHT) {
-                return;
+        /** Returns the number of messages that delay the next flush. */
+        int flush() {
+            if (inFlightCount >= MAX_BATCHES_IN_FLIGHT) {
+                return 0;
             }
-            if (!queries.isEmpty()) {
-                isFlushScheduled = true;
-                loop.execute(this::flush);
-            } else if (inFlightCount == 0) {
-                queuesByScope.remove(scope, this);
-            }
-        }
-
-        void flush() {
             List<Query> taken = new ArrayList<>();
             while (taken.size() < MAX_BATCH_SIZE && !queries.isEmpty()) {
                 Query query = queries.remove();
@@ -58,31 +50,30 @@ final class Batcher {
                     taken.add(query);
                 }
             }
-            int messageCount = 0;
-            if (!taken.isEmpty()) {
-                inFlightCount++;
-                messageCount = batchStarter.applyAsInt(new Batch(taken, this::releaseSlot));
+            if (taken.isEmpty()) {
+                if (inFlightCount == 0) {
+                    queuesByScope.remove(scope, this);
+                }
+                return 0;
             }
-            if (messageCount > maxUnpacedMessageCount) {
-                loop.schedule(messageCount * nanosPerMessage, this::endFlush);
-            } else {
-                endFlush();
+            inFlightCount++;
+            if (!queries.isEmpty()) {
+                pacer.requestFlush();
             }
-        }
-
-        void endFlush() {
-            isFlushScheduled = false;
-            scheduleFlush();
+            int messageCount = batchStarter.applyAsInt(new Batch(taken, this::releaseSlot));
+            return messageCount > maxUnpacedMessageCount ? messageCount : 0;
         }
 
         void releaseSlot() {
             inFlightCount--;
-            scheduleFlush();
+            if (inFlightCount == 0 || !queries.isEmpty()) {
+                pacer.requestFlush();
+            }
         }
     }
 
     private final EventLoop loop;
-    private final long nanosPerMessage;
+    private final Pacing pacing;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
@@ -94,7 +85,7 @@ final class Batcher {
     Batcher(Environment environment, int maxUnpacedMessageCount, ToIntFunction<Batch> batchStarter) {
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
-        nanosPerMessage = Pacing.getNanosPerReadFrame(environment.workers());
+        pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
     }
 
@@ -102,6 +93,6 @@ final class Batcher {
     void submitQuery(Query query) {
         ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
         queue.queries.add(query);
-        queue.scheduleFlush();
+        queue.pacer.requestFlush();
     }
 }

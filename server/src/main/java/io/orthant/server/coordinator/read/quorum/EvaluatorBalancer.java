@@ -143,7 +143,7 @@ final class EvaluatorBalancer {
                 : current;
     }
 
-    private double getBusyShare(String nodeId, long now) {
+    double getBusyShare(String nodeId, long now) {
         if (detector.isSuspected(nodeId)) {
             return 1;
         }

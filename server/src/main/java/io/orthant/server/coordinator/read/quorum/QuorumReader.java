@@ -19,6 +19,7 @@ public final class QuorumReader {
     final HedgePolicy hedgePolicy;
     final Counter retryCounter;
     final EvaluatorBalancer balancer;
+    final NodeBacklogs backlogs;
 
     /**
      * By range ID, the node whose evaluation was last accepted after a retry. While a leader is paused, only the follower
@@ -31,6 +32,7 @@ public final class QuorumReader {
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         loop = environment.loop();
         balancer = new EvaluatorBalancer(environment, rpc);
+        backlogs = new NodeBacklogs(balancer);
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");

@@ -52,6 +52,7 @@ final class Round {
     private final Batch batch;
     private final Tiling tiling;
     private final HedgePolicy.Attempts attempts;
+    private final NodeBacklogs.Reservation reservation;
     private final Evidence evidence = new Evidence();
     private final Map<Long, RangeRead> readsByRangeId = new HashMap<>();
 
@@ -68,6 +69,7 @@ final class Round {
         this.reader = reader;
         this.batch = batch;
         startNanos = reader.loop.getNanoTime();
+        reservation = reader.backlogs.createReservation(batch.getJobs().size(), startNanos);
         tiling = new Tiling(batch.getScope());
         attempts = reader.hedgePolicy.createAttempts(batch);
     }
@@ -109,7 +111,6 @@ final class Round {
     private void planFrames() {
         List<Assignment> assignments = new ArrayList<>();
         List<IdInterval> unavailable = new ArrayList<>();
-        Map<String, FrameDraft> drafts = new LinkedHashMap<>();
         int pieceCount = 0;
         long now = reader.loop.getNanoTime();
         for (IdInterval gap : tiling.getGaps()) {
@@ -125,9 +126,6 @@ final class Round {
                 if (!read.isBackingOff()) {
                     String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), now);
                     assignments.add(new Assignment(read, piece, evaluator));
-                    if (evaluator != null) {
-                        drafts.computeIfAbsent(evaluator, _ -> new FrameDraft());
-                    }
                 }
             }
         }
@@ -135,11 +133,34 @@ final class Round {
             finish(JobResult.Status.UNAVAILABLE, unavailable);
             return;
         }
+        if (lastPassNanos < 0 && batch.getMode() == Query.Mode.SHARED) {
+            divertFromBusyNodes(assignments);
+        }
         // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
+        Map<String, FrameDraft> drafts = new LinkedHashMap<>();
+        for (Assignment assignment : assignments) {
+            if (assignment.evaluatorNodeId() != null) {
+                drafts.computeIfAbsent(assignment.evaluatorNodeId(), _ -> new FrameDraft());
+            }
+        }
         for (Assignment assignment : assignments) {
             addTargets(assignment, drafts);
         }
         drafts.forEach(this::sendFrame);
+    }
+
+    private void divertFromBusyNodes(List<Assignment> assignments) {
+        for (Assignment assignment : assignments) {
+            if (assignment.evaluatorNodeId() != null) {
+                reservation.addRange(assignment.read().getRoute(), assignment.evaluatorNodeId());
+            }
+        }
+        assignments.replaceAll(usual -> usual.evaluatorNodeId() == null
+                ? usual
+                : new Assignment(
+                        usual.read(),
+                        usual.piece(),
+                        reservation.divertRange(usual.read().getRoute(), usual.evaluatorNodeId())));
     }
 
     private void addTargets(Assignment assignment, Map<String, FrameDraft> drafts) {
@@ -181,7 +202,11 @@ final class Round {
     }
 
     private void handleResponse(String nodeId, FrameDraft draft, Response response) {
+        reservation.releaseShare(nodeId);
         if (response instanceof Response.FrameResult result) {
+            if (batch.getMode() == Query.Mode.SHARED) {
+                reservation.recordCosts(result.evaluations());
+            }
             evidence.addReply(nodeId, result.attestations());
             reader.balancer.recordResult(nodeId, result);
             for (Route route : result.routes()) {
@@ -266,6 +291,7 @@ final class Round {
 
     private void finish(JobResult.Status status, List<IdInterval> unavailable) {
         isFinished = true;
+        reservation.releaseAll();
         long elapsedNanos = reader.loop.getNanoTime() - startNanos;
         if (elapsedNanos > SLOW_ROUND_NANOS) {
             LOG.debug(
