@@ -116,7 +116,11 @@ final class EvaluatorBalancer {
     }
 
     private String reconsider(Route route, String leader, String current, double rangeShare, long now) {
-        if (detector.isSuspected(current) || findFreshLoad(current, now) == null) {
+        if (findFreshLoad(current, now) == null) {
+            // A follower that has been silent for this long may come back with cold code and caches.
+            return leader;
+        }
+        if (detector.isSuspected(current)) {
             // The round chooses a substitute, and most suspicions end within milliseconds.
             return current;
         }

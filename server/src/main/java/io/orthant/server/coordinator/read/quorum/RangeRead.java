@@ -6,6 +6,7 @@ import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
+import io.orthant.server.coordinator.read.rpc.FailureDetector.Health;
 import io.orthant.server.placement.Route;
 import io.orthant.server.replica.Attestation;
 import io.orthant.server.replica.RangeDescriptor;
@@ -26,6 +27,8 @@ final class RangeRead {
     private static final int IMMEDIATE_PASS_COUNT = 3;
 
     private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final int STOPPED_RANK = 3;
 
     private final QuorumReader reader;
     private final Evidence evidence;
@@ -141,15 +144,12 @@ final class RangeRead {
             return attesters;
         }
         int quorumSize = getConfiguration().getQuorumSize();
-        for (int preference = 0; preference < 3 && attesters.size() < quorumSize; preference++) {
+        for (int rank = 0; rank <= STOPPED_RANK && attesters.size() < quorumSize; rank++) {
             for (Member member : getConfiguration().members()) {
                 String nodeId = member.nodeId();
                 if (member.isVoter()
-                        && (preference == 0 || attesters.size() < quorumSize)
-                        && preference
-                                == (reader.detector.isSuspected(nodeId)
-                                        ? 2
-                                        : contactedNodeIds.contains(nodeId) ? 0 : 1)) {
+                        && (rank == 0 || attesters.size() < quorumSize)
+                        && rank == getAttesterRank(nodeId, contactedNodeIds)) {
                     attesters.add(nodeId);
                 }
             }
@@ -157,9 +157,21 @@ final class RangeRead {
         return attesters;
     }
 
+    private int getAttesterRank(String nodeId, Set<String> contactedNodeIds) {
+        return switch (reader.detector.getHealth(nodeId)) {
+            case HEALTHY -> contactedNodeIds.contains(nodeId) ? 0 : 1;
+            case SUSPECTED -> 2;
+            case STOPPED -> STOPPED_RANK;
+        };
+    }
+
     private void addUnattestedMembers(RangeDescriptor descriptor, List<String> attesters) {
+        // While a late node may still answer, each refusal of a stopped one would only lengthen the backoff.
+        boolean skipsStopped =
+                attempts.stream().anyMatch(attempt -> attempt.isOpen() && !isStopped(attempt.getNodeId()));
         for (Member member : descriptor.configuration().members()) {
             if (evidence.findAttestation(member, descriptor) == null
+                    && !(skipsStopped && isStopped(member.nodeId()))
                     && !hasOpen(attempts, member.nodeId())
                     && !attesters.contains(member.nodeId())) {
                 attesters.add(member.nodeId());
@@ -178,7 +190,16 @@ final class RangeRead {
 
     /** Prefers a second attempt on a healthy node to the first on a suspected one. */
     private int getPenalty(Member voter) {
-        return (reader.detector.isSuspected(voter.nodeId()) ? 3 : 0) + 2 * getAttemptCount(voter.nodeId());
+        int healthPenalty = switch (reader.detector.getHealth(voter.nodeId())) {
+            case HEALTHY -> 0;
+            case SUSPECTED -> 3;
+            case STOPPED -> 6;
+        };
+        return healthPenalty + 2 * getAttemptCount(voter.nodeId());
+    }
+
+    private boolean isStopped(String nodeId) {
+        return reader.detector.getHealth(nodeId) == Health.STOPPED;
     }
 
     private int getAttemptCount(String nodeId) {

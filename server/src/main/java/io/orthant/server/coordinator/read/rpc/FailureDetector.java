@@ -41,6 +41,15 @@ public final class FailureDetector {
     private static final int RECOVERY_PROBE_COUNT = 2;
     private static final long NEVER = Long.MIN_VALUE;
 
+    /** From the best to the worst. */
+    public enum Health {
+        HEALTHY,
+        /** Late, and likely to answer within milliseconds. */
+        SUSPECTED,
+        /** Disconnected, or silent for longer than a scheduling delay or a garbage collection. */
+        STOPPED
+    }
+
     private static final class Peer {
         /** Observed times. */
         long unansweredSince = NEVER;
@@ -103,6 +112,13 @@ public final class FailureDetector {
         // Probing on use lets a node recover without any timer for it.
         sendProbe(nodeId, peer, MIN_PROBE_GAP_NANOS);
         return true;
+    }
+
+    public Health getHealth(String nodeId) {
+        if (!isSuspected(nodeId)) {
+            return Health.HEALTHY;
+        }
+        return isStopped(nodeId) ? Health.STOPPED : Health.SUSPECTED;
     }
 
     /** Returns whether work that only this node can finish should restart elsewhere. */

@@ -35,6 +35,30 @@ class RpcClientTest {
         assertThat(sendRequest(client)).isEqualTo(expected);
     }
 
+    @Test
+    void nodeBehindASlowNetworkStaysSuspectedUntilItIsFastAgain() {
+        FailureDetector detector =
+                startClient(simulation.addMachine("n1").startProcess()).getDetector();
+        startClient(simulation.addMachine("n2").startProcess());
+        Duration step = Duration.ofMillis(2);
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, _) -> Duration.ofMillis(75).toNanos());
+        detector.recordDisconnect("n2");
+
+        for (int index = 0; index < 500; index++) {
+            assertThat(detector.isSuspected("n2")).isTrue();
+            simulation.runFor(step);
+        }
+        assertThat(detector.getHealth("n2")).isEqualTo(FailureDetector.Health.SUSPECTED);
+
+        simulation.getNetwork().setInterceptor(null);
+        for (int index = 0; index < 200 && detector.isSuspected("n2"); index++) {
+            simulation.runFor(step);
+        }
+        assertThat(detector.getHealth("n2")).isEqualTo(FailureDetector.Health.HEALTHY);
+    }
+
     private static RpcClient startClient(SimulatedProcess process) {
         RpcClient client = new RpcClient(process.getEnvironment(), process.getTransport());
         client.start(process.getEnvironment().random());
