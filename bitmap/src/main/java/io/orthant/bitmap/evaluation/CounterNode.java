@@ -32,8 +32,7 @@ final class CounterNode implements Node {
 
     @Override
     public boolean load(long chunkIndex) {
-        return operands.load(chunkIndex) > 0
-                && (hasWidePattern || operands.loadedTagCount + operands.loadedNodeCount >= threshold);
+        return operands.load(chunkIndex) >= (hasWidePattern ? 1 : threshold);
     }
 
     @Override

@@ -17,8 +17,8 @@ final class Operands {
     final boolean[] isNodeLoaded;
 
     int loadedNodeCount;
-    /** After {@link #load}: an upper bound of the union's cardinality, {@link Bitsets#BITS} unless all are lists. */
-    int maxCardinality;
+
+    private long chunkIndex;
 
     Operands(TagCursor[] tags, Node[] nodes) {
         this.tags = tags;
@@ -27,28 +27,34 @@ final class Operands {
         isNodeLoaded = new boolean[nodes.length];
     }
 
-    /** Moves to a chunk and returns {@link #maxCardinality}. */
+    /** Moves to a chunk and returns how many operands may have members in it. */
     int load(long chunkIndex) {
-        long bound = 0;
+        this.chunkIndex = chunkIndex;
         int count = 0;
         for (int index = 0; index < tags.length; index++) {
             int cardinality = tags[index].load(chunkIndex);
             loadedTags[count] = index;
             count += -cardinality >>> 31;
-            bound += cardinality;
         }
         loadedTagCount = count;
+        return count + loadNodes(chunkIndex);
+    }
+
+    /** Moves only the nodes to a chunk, and returns {@link #loadedNodeCount}. */
+    int loadNodes(long chunkIndex) {
         loadedNodeCount = 0;
         for (int index = 0; index < nodes.length; index++) {
             isNodeLoaded[index] = nodes[index].load(chunkIndex);
             loadedNodeCount += isNodeLoaded[index] ? 1 : 0;
         }
-        maxCardinality = loadedNodeCount > 0 ? Bitsets.BITS : (int) Math.min(bound, Bitsets.BITS);
-        return maxCardinality;
+        return loadedNodeCount;
     }
 
     TagCursor getLoadedTag(int index) {
-        return tags[loadedTags[index]];
+        TagCursor tag = tags[loadedTags[index]];
+        // A clause that shares the cursor may have read ahead.
+        tag.load(chunkIndex);
+        return tag;
     }
 
     /** Adds the results of the loaded nodes to {@code bitset}. */

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  */
 final class WidePattern implements Node {
     /** A union is computed for this many chunks per visit, since finding a tag costs more than reading one chunk of it. */
-    static final int WINDOW_CHUNKS = 16;
+    static final int WINDOW_CHUNKS = TagCursor.WINDOW_CHUNKS;
 
     private final RangeVersion version;
     private final String prefix;

@@ -10,6 +10,7 @@ import io.orthant.bitmap.storage.TagCursor;
 import io.orthant.bitmap.storage.TagKey;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +31,20 @@ final class Workspace implements AutoCloseable {
     /** The lists of more tags would evict each other from the L2 cache. */
     private static final int MAX_PREFETCHED_CURSORS = 64;
 
-    /** 1 MiB; further wide patterns visit their tags once per chunk. */
-    private static final int MAX_WINDOW_BLOCKS = 8 * WidePattern.WINDOW_CHUNKS;
+    /** 2 MiB; further wide patterns visit their tags once per chunk, and further clauses concatenate no lists. */
+    private static final int MAX_WINDOW_BLOCKS = 256;
+    /** Enough for a shared pass of typical queries. */
+    private static final int POOLED_TABLE_LENGTH = 1 << 14;
 
     final Scratch scratch = new Scratch();
     final FusedPass pass = new FusedPass();
     final BitsetUnion union = new BitsetUnion();
     final BitsetLoader loader = new BitsetLoader();
 
+    /** The tables of all clauses. */
+    long[] table = new long[POOLED_TABLE_LENGTH];
+
+    private int tableLength;
     private final TagCache cache;
     private final Scratch windowBlocks = new Scratch();
     private final List<TagCursor> cursors = new ArrayList<>();
@@ -72,6 +79,20 @@ final class Workspace implements AutoCloseable {
         return cursors.get(usedCursorCount++);
     }
 
+    /** Reserves {@code length} elements of {@link #table}, which it may replace, and returns the index of the first. */
+    int allocateTable(int length) {
+        tableLength += length;
+        if (tableLength > table.length) {
+            table = Arrays.copyOf(table, 2 * tableLength);
+        }
+        return tableLength - length;
+    }
+
+    /** Returns a block that stays reserved until the evaluation ends, or 0 if too many are. */
+    long acquireWindowBlock() {
+        return windowBlocks.getDepth() < MAX_WINDOW_BLOCKS ? windowBlocks.push() : 0;
+    }
+
     int getUsedCursorCount() {
         return usedCursorCount;
     }
@@ -79,7 +100,7 @@ final class Workspace implements AutoCloseable {
     /** Call before evaluating a chunk. Loads the lists of all tags ahead, since one by one their cache misses add up. */
     void prefetchLists(long chunkIndex) {
         if (chunkIndex >= nextPrefetchChunk) {
-            nextPrefetchChunk = chunkIndex + TagCursor.PREFETCH_CHUNKS - chunkIndex % TagCursor.PREFETCH_CHUNKS;
+            nextPrefetchChunk = chunkIndex + TagCursor.WINDOW_CHUNKS - chunkIndex % TagCursor.WINDOW_CHUNKS;
             for (int index = 0; index < Math.min(usedCursorCount, MAX_PREFETCHED_CURSORS); index++) {
                 prefetchSink += cursors.get(index).prefetch(chunkIndex);
             }
@@ -103,8 +124,13 @@ final class Workspace implements AutoCloseable {
         if (cursors.size() > MAX_POOLED_CURSORS) {
             cursors.subList(MAX_POOLED_CURSORS, cursors.size()).clear();
         }
+        tableLength = 0;
+        if (table.length > POOLED_TABLE_LENGTH) {
+            table = new long[POOLED_TABLE_LENGTH];
+        }
         sharedCursors = null;
         nextPrefetchChunk = 0;
+        union.reset();
         loader.reset();
         pass.reset();
         windowBlocks.popTo(0);
@@ -112,11 +138,11 @@ final class Workspace implements AutoCloseable {
     }
 
     private Node bindIntersection(Term.Intersection term, RangeVersion version) {
-        Operands[] clauses = new Operands[term.unions().size() + 1];
-        for (int index = 0; index < clauses.length - 1; index++) {
-            clauses[index] = bindOperands(term.unions().get(index), version, true);
+        UnionClause[] clauses = new UnionClause[term.unions().size() + 1];
+        for (int index = 0; index < clauses.length; index++) {
+            List<Term> terms = index < clauses.length - 1 ? term.unions().get(index) : term.excluded();
+            clauses[index] = new UnionClause(this, bindOperands(terms, version, true));
         }
-        clauses[clauses.length - 1] = bindOperands(term.excluded(), version, true);
         return new IntersectionNode(this, clauses);
     }
 

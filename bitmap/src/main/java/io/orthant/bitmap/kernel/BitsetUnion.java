@@ -30,19 +30,11 @@ public final class BitsetUnion {
         sources[count++] = bitset;
     }
 
-    public int getCount() {
-        return count;
-    }
-
-    public long getSource(int index) {
-        return sources[index];
-    }
-
     public void reset() {
         count = 0;
     }
 
-    /** Overwrites {@code target} with the union of the sources. There must be one, and only the first may be the target. */
+    /** Overwrites {@code target} with the union of the sources. There must be one, and only the first may be the target. Resets this union. */
     public void writeTo(long target) {
         // A repeated source is read from the L1 cache.
         Arrays.fill(sources, count, count + WIDE_STREAMS, sources[count - 1]);
@@ -58,6 +50,7 @@ public final class BitsetUnion {
             }
             from += (isWide ? WIDE_STREAMS : NARROW_STREAMS) - 1;
             if (from >= count - 1) {
+                reset();
                 return;
             }
             sources[from] = target;

@@ -168,7 +168,7 @@ final class CachedTag {
 
     /** See {@link TagCursor#prefetch}. */
     int prefetch(long from) {
-        long to = from + TagCursor.PREFETCH_CHUNKS;
+        long to = from + TagCursor.WINDOW_CHUNKS;
         if (to <= firstChunk || from - firstChunk >= chunkCount) {
             return 0;
         }

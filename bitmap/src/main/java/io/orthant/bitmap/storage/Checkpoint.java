@@ -8,6 +8,7 @@ import java.lang.ref.Reference;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One version of a range on its way into a file. The new file replaces either all layers (a compaction) or all except
@@ -80,11 +81,8 @@ public final class Checkpoint {
                 }
                 continue;
             }
-            if (names.getLayerCount() == 1
-                    && names.getOldestLayer() == 0
-                    && canCopyRecords
-                    && record.open(replacedLayers.getFirst(), key) instanceof TagState state) {
-                writer.copyRecord(key, state, record);
+            if (canCopyRecords && names.getLayerCount() == 1 && names.getOldestLayer() == 0) {
+                writer.copyRecord(key, Objects.requireNonNull(record.open(replacedLayers.getFirst(), key)), record);
                 continue;
             }
             boolean exists = changes.open(replaced, key);

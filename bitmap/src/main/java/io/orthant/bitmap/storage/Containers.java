@@ -18,7 +18,7 @@ final class Containers {
     static final int FULL = 4;
 
     /** The measured balance between evaluation time and size (journal/storage-format.md). */
-    static final int MAX_ARRAY_CARDINALITY = 1280;
+    static final int MAX_ARRAY_CARDINALITY = 1024;
 
     /** With more runs, filling them takes longer than reading a bitset from memory. */
     private static final int MAX_RUN_COUNT = 48;

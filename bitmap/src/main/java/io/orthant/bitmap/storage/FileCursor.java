@@ -162,7 +162,7 @@ final class FileCursor extends LayerCursor {
         long key = Math.max(0, from - firstChunk);
         int first = keyBytes == 0 ? (int) Math.min(key, entryCount) : findPosition(key);
         int start = getEnd(first - 1);
-        int byteCount = (getEnd(Math.min(first + TagCursor.PREFETCH_CHUNKS, entryCount) - 1) - start) * Character.BYTES;
+        int byteCount = (getEnd(Math.min(first + TagCursor.WINDOW_CHUNKS, entryCount) - 1) - start) * Character.BYTES;
         if (byteCount <= 0 || byteCount > MAX_PREFETCH_BYTES) {
             return 0;
         }

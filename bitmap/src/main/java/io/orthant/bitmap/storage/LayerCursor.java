@@ -47,7 +47,7 @@ abstract sealed class LayerCursor permits FileCursor, DeltaCursor {
     /** Applies the edits to a bitset that also holds other tags: a remove restores its saved bit. */
     abstract void applyEdits(long bitset, byte[] savedBits, int offset);
 
-    /** Loads the lists of the next {@link TagCursor#PREFETCH_CHUNKS} chunks into the cache; the result means nothing. */
+    /** Loads the lists of the next {@link TagCursor#WINDOW_CHUNKS} chunks into the cache; the result means nothing. */
     abstract int prefetch(long from);
 
     /** Adds the members of the container to {@code bitset}. */

@@ -128,6 +128,11 @@ public final class RangeVersion {
         }
     }
 
+    /** Returns false only if all data is in one file. */
+    boolean isLayered() {
+        return layers.length != 2 || layers[0] instanceof Delta || getTopDelta().getByteCount() > 0;
+    }
+
     Delta getTopDelta() {
         return (Delta) layers[layers.length - 1];
     }

@@ -81,6 +81,9 @@ public final class TagCache {
 
     /** Overlaps the cache misses of opening cursors on {@code keys}. The result means nothing, but must be consumed. */
     public int prefetch(RangeVersion version, TagKey[] keys) {
+        if (!version.isLayered()) {
+            return version.prefetchFiles(keys);
+        }
         int sum = 0;
         for (TagKey key : keys) {
             sum += index.prefetch(version, key);

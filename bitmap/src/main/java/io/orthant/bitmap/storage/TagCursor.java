@@ -17,8 +17,8 @@ public final class TagCursor {
     /** Above every chunk index. */
     public static final long NO_CHUNK = Long.MAX_VALUE;
 
-    /** The chunks of a typical range, and of a branch in a delta. */
-    public static final int PREFETCH_CHUNKS = 16;
+    /** The chunks that are read ahead at once: those of a typical range, and of a branch in a delta. */
+    public static final int WINDOW_CHUNKS = 16;
 
     /** Sets of layers are bit masks. */
     static final int MAX_LAYERS = 30;
@@ -94,9 +94,10 @@ public final class TagCursor {
     /** Moves to a tag, which it reads from {@code cache} if possible. The caller must {@link #close} the cursor. */
     public void openCached(RangeVersion newVersion, TagKey key, TagCache cache) {
         releaseCachedTag();
-        CachedTag tag = cache.findTag(newVersion, key);
+        CachedTag tag = newVersion.isLayered() ? cache.findTag(newVersion, key) : null;
         if (tag != null && tag.tryAcquire(newVersion, key, changes, scratch)) {
             cached = tag;
+            lastChunk = newVersion.getInterval().lastId() >>> IdInterval.CHUNK_BITS;
         } else {
             open(newVersion, key);
             // A copy of a single file's record would be no faster.
@@ -185,13 +186,18 @@ public final class TagCursor {
         return maxCardinality;
     }
 
+    /** Returns the last chunk of the version's interval. */
+    public long getLastChunk() {
+        return lastChunk;
+    }
+
     /** Returns the last result of {@link #load}. */
     public int getMaxCardinality() {
         return maxCardinality;
     }
 
     /**
-     * Loads the lists of the next {@link #PREFETCH_CHUNKS} chunks into the cache, and unloads the chunk. The result means
+     * Loads the lists of the next {@link #WINDOW_CHUNKS} chunks into the cache, and unloads the chunk. The result means
      * nothing, but must be consumed.
      */
     public int prefetch(long from) {
@@ -212,7 +218,7 @@ public final class TagCursor {
     }
 
     /** Returns whether the chunk is a bitset with or without edits, to which {@link #copyTo} applies. */
-    public boolean isBitset() {
+    boolean isBitset() {
         return maskingLayers == 0 && (encoding == Containers.BITSET || encoding == Containers.FULL);
     }
 
@@ -236,7 +242,7 @@ public final class TagCursor {
     }
 
     /** Overwrites the block {@code target} with the chunk. */
-    public void copyTo(long target) {
+    void copyTo(long target) {
         long source = locatePayload(target);
         if (source != target) {
             Bitsets.copy(target, source);
@@ -361,7 +367,9 @@ public final class TagCursor {
 
     /** Returns the chunk's members as a container, which may be empty. */
     char[] readContainer() {
-        if (containerLayer >= 0 && (editLayers | maskingLayers) == 0) {
+        // A file may hold longer arrays than this release writes.
+        boolean isCanonical = encoding != Containers.ARRAY || length <= Containers.MAX_ARRAY_CARDINALITY;
+        if (containerLayer >= 0 && (editLayers | maskingLayers) == 0 && isCanonical) {
             return cursors[containerLayer].readContainer();
         }
         if (maxCardinality < Bitsets.BITS) {

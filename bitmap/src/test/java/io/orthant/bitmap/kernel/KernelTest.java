@@ -15,14 +15,13 @@ class KernelTest {
         BitsetUnion union = new BitsetUnion();
         for (int sourceCount = 1; sourceCount <= 70; sourceCount++) {
             BitSet expected = new BitSet();
-            union.reset();
+            long target = scratch.pushCleared();
             for (int index = 0; index < sourceCount; index++) {
-                long source = scratch.pushCleared();
+                long source = index == 0 ? target : scratch.pushCleared();
                 random.ints(50, 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(source, value));
                 expected.or(readBitset(source));
                 union.add(source);
             }
-            long target = union.getSource(0);
 
             union.writeTo(target);
 

@@ -31,7 +31,7 @@ class RandomHistoryTest {
             List.of("a", "a1", "a2", "ab", "b", "b c", "é", "\uFFFD", "\uD83D\uDE00", "z".repeat(256));
     private static final List<String> PREFIXES = List.of("", "a", "a1", "b", "missing");
     /** Around the limits of candidate lists, edits, arrays and ID set arrays. */
-    private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 500, 513, 1_290, 4_200, 40_000};
+    private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 500, 513, 1_030, 4_200, 40_000};
 
     /** No cache, one that evicts often, and one that keeps everything. The last two admit a tag at its first read. */
     private static final List<TagCache> CACHES =

@@ -1,0 +1,250 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.kernel.BitsetUnion;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.kernel.ValueLists;
+import io.orthant.bitmap.storage.TagCursor;
+
+/**
+ * A union of tags and nodes, as one clause of an {@link IntersectionNode}.
+ *
+ * <p>The bitsets of each chunk evict the cursors from the L1 cache. So it reads {@link TagCursor#WINDOW_CHUNKS} chunks of
+ * one tag after another into a table, concatenates their short lists, and then needs one row of that table per chunk.
+ */
+final class UnionClause {
+    /** Fewer bitsets per store do not keep enough loads in flight, so they are loaded together with other clauses'. */
+    private static final int MIN_UNITED_COUNT = 3;
+    /** The chunks of a window share one block for their short lists. */
+    private static final int LIST_BYTES = Bitsets.BYTES / TagCursor.WINDOW_CHUNKS;
+
+    private static final int LIST_CAPACITY = (LIST_BYTES - ValueLists.OVERRUN_BYTES) / Character.BYTES;
+    /** Copying a longer array costs more than the end of a loop of its own. */
+    private static final int MAX_CONCATENATED_COUNT = 100;
+
+    // The fields of a row. The addresses of bitsets follow them, and the other entries fill the row from its end.
+    private static final int MAX_CARDINALITY = 0;
+    private static final int VALUE_COUNT = 1;
+    private static final int BITSET_COUNT = 2;
+    private static final int OTHER_COUNT = 3;
+    private static final int BITSETS = 4;
+    /** Another entry is an array's address above its length, or the complement of the index of a tag to load again. */
+    private static final int LENGTH_BITS = 13;
+
+    private final Workspace workspace;
+    private final Scratch scratch;
+    private final Operands operands;
+    private final int rowLength;
+    private final int firstRow;
+    /** 0 if the workspace had no block left. */
+    private final long lists;
+
+    private long windowStart = -TagCursor.WINDOW_CHUNKS;
+    private long chunkIndex;
+    private int row;
+    private long nodeResults;
+
+    /** After {@link #load}: an upper bound of the cardinality, {@link Bitsets#BITS} unless all operands are lists. */
+    int maxCardinality;
+
+    UnionClause(Workspace workspace, Operands operands) {
+        this.workspace = workspace;
+        this.operands = operands;
+        scratch = workspace.scratch;
+        rowLength = BITSETS + operands.tags.length;
+        firstRow = workspace.allocateTable(rowLength * TagCursor.WINDOW_CHUNKS);
+        lists = operands.tags.length == 0 ? 0 : workspace.acquireWindowBlock();
+    }
+
+    /** Moves to a chunk and returns {@link #maxCardinality}. */
+    int load(long newChunkIndex) {
+        chunkIndex = newChunkIndex;
+        if (Long.compareUnsigned(chunkIndex - windowStart, TagCursor.WINDOW_CHUNKS) >= 0) {
+            fillTable();
+        }
+        row = firstRow + (int) (chunkIndex - windowStart) * rowLength;
+        maxCardinality = operands.loadNodes(chunkIndex) > 0
+                ? Bitsets.BITS
+                : (int) Math.min(workspace.table[row + MAX_CARDINALITY], Bitsets.BITS);
+        return maxCardinality;
+    }
+
+    long findNextChunk(long from) {
+        if (operands.nodes.length > 0 || Long.compareUnsigned(from - windowStart, TagCursor.WINDOW_CHUNKS) >= 0) {
+            return operands.findNextChunk(from);
+        }
+        long next = from;
+        for (; next < windowStart + TagCursor.WINDOW_CHUNKS; next++) {
+            if (workspace.table[firstRow + (int) (next - windowStart) * rowLength + MAX_CARDINALITY] > 0) {
+                return next;
+            }
+        }
+        return operands.findNextChunk(next);
+    }
+
+    /** Writes the members, of which there are few, to {@code values}, unsorted and with duplicates; returns their count. */
+    int copyValues(long values) {
+        long[] table = workspace.table;
+        int count = (int) table[row + VALUE_COUNT];
+        if (count > 0) {
+            ValueLists.copy(values, 0, locateList(chunkIndex), count);
+        }
+        for (int index = findFirstOther(); index < row + rowLength; index++) {
+            long entry = table[index];
+            if (entry < 0) {
+                count = loadTag(entry).appendValues(values, count);
+            } else {
+                ValueLists.copy(values, count, entry >>> LENGTH_BITS, getLength(entry));
+                count += getLength(entry);
+            }
+        }
+        return count;
+    }
+
+    /** Makes {@code members} equal to the union at each of the {@code count} values at {@code candidates}. */
+    void probeCandidates(long members, long candidates, int count) {
+        long[] table = workspace.table;
+        ValueLists.clearBits(members, candidates, count);
+        for (int index = 0; index < table[row + BITSET_COUNT]; index++) {
+            ValueLists.gather(members, table[row + BITSETS + index], candidates, count);
+        }
+        for (int index = findFirstOther(); index < row + rowLength; index++) {
+            long entry = table[index];
+            if (entry < 0) {
+                loadTag(entry).addCandidatesTo(members, candidates, count);
+            } else if (getLength(entry) > count * TagCursor.SEARCH_RATIO) {
+                ValueLists.search(members, entry >>> LENGTH_BITS, getLength(entry), candidates, count);
+            } else {
+                ValueLists.scatter(members, entry >>> LENGTH_BITS, getLength(entry));
+            }
+        }
+        ValueLists.scatter(members, locateList(chunkIndex), (int) table[row + VALUE_COUNT]);
+        operands.addNodesTo(members, scratch);
+    }
+
+    /** Precedes {@link #addToPass} of all clauses, since nested nodes use the same pass. Pushes a scratch block or none. */
+    void evaluateNodes() {
+        nodeResults = 0;
+        if (maxCardinality > 0 && operands.loadedNodeCount > 0) {
+            nodeResults = scratch.pushCleared();
+            operands.addNodesTo(nodeResults, scratch);
+        }
+    }
+
+    /** Adds the union as operands to the workspace's pass. Pushes a scratch block or none. */
+    void addToPass() {
+        long[] table = workspace.table;
+        int bitsetCount = (int) table[row + BITSET_COUNT];
+        long bitset = nodeResults;
+        if (bitsetCount >= MIN_UNITED_COUNT) {
+            BitsetUnion union = workspace.union;
+            if (bitset == 0) {
+                bitset = scratch.push();
+            } else {
+                union.add(bitset);
+            }
+            for (int index = 0; index < bitsetCount; index++) {
+                union.add(table[row + BITSETS + index]);
+            }
+            union.writeTo(bitset);
+        } else {
+            for (int index = 0; index < bitsetCount; index++) {
+                workspace.loader.add(table[row + BITSETS + index]);
+                workspace.pass.addOperand(table[row + BITSETS + index]);
+            }
+            if (bitset == 0 && (table[row + VALUE_COUNT] | table[row + OTHER_COUNT]) != 0) {
+                bitset = scratch.pushCleared();
+            }
+        }
+        if (bitset != 0) {
+            workspace.pass.addOperand(bitset);
+            addListsAndOthersTo(bitset);
+        }
+    }
+
+    private void addListsAndOthersTo(long bitset) {
+        long[] table = workspace.table;
+        ValueLists.scatter(bitset, locateList(chunkIndex), (int) table[row + VALUE_COUNT]);
+        boolean hasEditedBitsets = false;
+        for (int index = findFirstOther(); index < row + rowLength; index++) {
+            long entry = table[index];
+            if (entry >= 0) {
+                ValueLists.scatter(bitset, entry >>> LENGTH_BITS, getLength(entry));
+            } else if (loadTag(entry).getMappedBitset() == 0) {
+                loadTag(entry).addTo(bitset);
+            } else {
+                workspace.loader.add(loadTag(entry).getMappedBitset());
+                hasEditedBitsets = true;
+            }
+        }
+        if (hasEditedBitsets) {
+            workspace.loader.flush();
+            for (int index = findFirstOther(); index < row + rowLength; index++) {
+                if (table[index] < 0 && loadTag(table[index]).getMappedBitset() != 0) {
+                    loadTag(table[index]).addTo(bitset);
+                }
+            }
+        }
+    }
+
+    private void fillTable() {
+        long[] table = workspace.table;
+        windowStart = chunkIndex & -TagCursor.WINDOW_CHUNKS;
+        for (int offset = 0; offset < TagCursor.WINDOW_CHUNKS; offset++) {
+            for (int field = 0; field < BITSETS; field++) {
+                table[firstRow + offset * rowLength + field] = 0;
+            }
+        }
+        for (int tagIndex = 0; tagIndex < operands.tags.length; tagIndex++) {
+            TagCursor tag = operands.tags[tagIndex];
+            long first = tag.findNextChunk(windowStart);
+            long end = Math.min(windowStart + TagCursor.WINDOW_CHUNKS, tag.getLastChunk() + 1);
+            for (long chunk = first; chunk < end; chunk++) {
+                if (tag.load(chunk) > 0) {
+                    addEntry(table, tag, tagIndex, chunk);
+                }
+            }
+        }
+    }
+
+    private void addEntry(long[] table, TagCursor tag, int tagIndex, long chunk) {
+        int start = firstRow + (int) (chunk - windowStart) * rowLength;
+        int cardinality = tag.getMaxCardinality();
+        int valueCount = (int) table[start + VALUE_COUNT];
+
+        long array = tag.getMappedArray();
+        if ((array == 0 || cardinality <= MAX_CONCATENATED_COUNT)
+                && valueCount + cardinality <= LIST_CAPACITY
+                && lists != 0) {
+            table[start + VALUE_COUNT] = tag.isConcatenation()
+                    ? tag.appendLists(locateList(chunk), valueCount)
+                    : tag.appendValues(locateList(chunk), valueCount);
+            // Removes may leave nothing, and a row with a positive bound must have an operand for the pass.
+            cardinality = (int) table[start + VALUE_COUNT] - valueCount;
+        } else if (tag.getMappedBitset() != 0 && !tag.hasEdits()) {
+            table[start + BITSETS + (int) table[start + BITSET_COUNT]++] = tag.getMappedBitset();
+        } else {
+            table[start + rowLength - (int) ++table[start + OTHER_COUNT]] =
+                    array == 0 ? ~tagIndex : array << LENGTH_BITS | cardinality;
+        }
+        table[start + MAX_CARDINALITY] += cardinality;
+    }
+
+    private int findFirstOther() {
+        return row + rowLength - (int) workspace.table[row + OTHER_COUNT];
+    }
+
+    private long locateList(long chunk) {
+        return lists + (chunk - windowStart) * LIST_BYTES;
+    }
+
+    private TagCursor loadTag(long entry) {
+        TagCursor tag = operands.tags[(int) ~entry];
+        tag.load(chunkIndex);
+        return tag;
+    }
+
+    private static int getLength(long entry) {
+        return (int) entry & (1 << LENGTH_BITS) - 1;
+    }
+}
