@@ -8,11 +8,15 @@ import java.util.List;
 
 /** Copies the leader's log, and becomes a candidate when the leader is silent. */
 final class Follower implements Role {
+    /** A follower counts as serving reads for a second after the last one. */
+    private static final int READ_TICKS = 20;
+
     private final RaftNode node;
     private final RaftLog log;
     private int leaderId;
     private int silentTicks;
     private int timeoutTicks;
+    private int remainingReadTicks;
     /** The log equals that of this term's leader through this index. */
     private long verifiedIndex;
 
@@ -42,8 +46,13 @@ final class Follower implements Role {
         leaderId = 0;
     }
 
+    void recordRead() {
+        remainingReadTicks = READ_TICKS;
+    }
+
     @Override
     public void tick() {
+        remainingReadTicks = Math.max(0, remainingReadTicks - 1);
         if (++silentTicks >= timeoutTicks) {
             leaderId = 0;
             node.campaign();
@@ -103,7 +112,13 @@ final class Follower implements Role {
             reportedPromisedIndex = promisedIndex;
             node.send(
                     leaderId,
-                    new AppendAccepted(node.getTerm(), matchIndex, promisedIndex, round, node.getRecoveryNonce()));
+                    new AppendAccepted(
+                            node.getTerm(),
+                            matchIndex,
+                            promisedIndex,
+                            round,
+                            node.getRecoveryNonce(),
+                            remainingReadTicks > 0));
         }
     }
 

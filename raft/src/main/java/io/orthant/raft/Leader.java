@@ -180,6 +180,7 @@ public final class Leader implements Role {
         if (progress == null) {
             return;
         }
+        progress.isServingReads = response.isServingReads();
         progress.echoedRound = Math.max(progress.echoedRound, response.round());
         progress.hasAcceptedEntries |= response.matchIndex() > progress.matchIndex;
         progress.matchIndex = Math.max(progress.matchIndex, response.matchIndex());
@@ -251,9 +252,7 @@ public final class Leader implements Role {
                 && log.getBytesBetween(progress.matchIndex, progress.nextIndex - 1) < MAX_IN_FLIGHT_BYTES) {
             sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, sendableIndex, MAX_APPEND_BYTES));
         }
-        if (progress.isHeartbeatDue
-                || (isStreaming
-                        && progress.sentCommitIndex < Math.min(node.getCommitIndex(), progress.nextIndex - 1))) {
+        if (progress.isHeartbeatDue || (isStreaming && progress.needsCommitIndex(node.getCommitIndex()))) {
             sendAppend(replicaId, progress, List.of());
         }
     }
@@ -299,8 +298,8 @@ public final class Leader implements Role {
                         grant));
         progress.nextIndex += entries.size();
         progress.hasSentEntries |= !entries.isEmpty();
-        progress.sentCommitIndex =
-                Math.min(Math.max(node.getCommitIndex(), conditionalCommitIndex), progress.nextIndex - 1);
+        progress.sentCommitIndex = Math.min(node.getCommitIndex(), progress.nextIndex - 1);
+        progress.sentConditionalCommitIndex = Math.min(conditionalCommitIndex, progress.nextIndex - 1);
         progress.isHeartbeatDue = false;
     }
 

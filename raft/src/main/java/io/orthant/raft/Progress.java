@@ -9,8 +9,8 @@ final class Progress {
     long nextIndex;
     long promisedIndex;
 
-    /** The commit index that the member reaches from the messages sent so far. */
     long sentCommitIndex;
+    long sentConditionalCommitIndex;
 
     long echoedRound;
     int silentTicks = NEVER_RESPONDED;
@@ -20,6 +20,7 @@ final class Progress {
 
     boolean isHeartbeatDue = true;
     boolean needsSnapshot;
+    boolean isServingReads;
 
     /** Since the last heartbeat tick, entries were sent and entries were accepted; together they replace a heartbeat. */
     boolean hasSentEntries;
@@ -40,6 +41,12 @@ final class Progress {
     /** Returns whether the member's acknowledgements count toward a quorum. */
     boolean isTrusted() {
         return unconfirmedRound == 0;
+    }
+
+    /** Returns whether a message should tell the member of {@code commitIndex}, because it will not infer it in time. */
+    boolean needsCommitIndex(long commitIndex) {
+        long inferredIndex = isServingReads ? promisedIndex : sentConditionalCommitIndex;
+        return Math.max(sentCommitIndex, inferredIndex) < Math.min(commitIndex, nextIndex - 1);
     }
 
     /** Ends a heartbeat period. */

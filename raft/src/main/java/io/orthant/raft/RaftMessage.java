@@ -51,8 +51,10 @@ public sealed interface RaftMessage {
      *
      * @param promisedIndex see {@link RaftNode#getPromisedIndex}
      * @param recoveryNonce nonzero while the follower is recovering
+     * @param isServingReads the follower wants to learn of a commit even before its own fsync ends
      */
-    record AppendAccepted(long term, long matchIndex, long promisedIndex, long round, long recoveryNonce)
+    record AppendAccepted(
+            long term, long matchIndex, long promisedIndex, long round, long recoveryNonce, boolean isServingReads)
             implements RaftMessage {}
 
     /** The follower lacks the entry at {@code rejectedIndex}; its log may match through {@code hintIndex}. */

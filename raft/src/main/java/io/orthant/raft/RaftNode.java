@@ -155,6 +155,13 @@ public final class RaftNode {
         }
     }
 
+    /** Reports a read of this replica. A follower that serves reads is told of each commit, so that it does not lag. */
+    public void recordRead() {
+        if (role instanceof Follower follower) {
+            follower.recordRead();
+        }
+    }
+
     /** Excludes this replica from all quorums until it has caught up (I6). */
     public void beginRecovery(StateLoss evidence) {
         if (!isRecovering() || evidence.compareTo(stateLoss) > 0) {

@@ -63,6 +63,20 @@ class RaftNodeTest {
     }
 
     @Test
+    void followerLearnsOfACommitBeforeItsFsyncOnlyIfItServesReads() {
+        Leader leader = group.elect(1);
+        group.getNode(2).recordRead();
+        group.append(leader);
+        group.stalledDiskIds.add(2);
+        assertThat(group.append(leader)).isEqualTo(group.getNode(2).getCommitIndex());
+
+        group.stalledDiskIds.clear();
+        group.runTicks(30);
+        group.stalledDiskIds.add(2);
+        assertThat(group.append(leader)).isGreaterThan(group.getNode(2).getCommitIndex());
+    }
+
+    @Test
     void leaderWithAStalledDiskAcknowledgesAfterASecondRound() {
         Leader leader = group.elect(1);
         group.stalledDiskIds.add(1);
@@ -282,7 +296,7 @@ class RaftNodeTest {
         group.isolatedIds.add(3);
         long index = group.append(staleLeader);
         group.runTicks(6);
-        group.getNode(1).handleMessage(2, new RaftMessage.AppendAccepted(term, 1, 1, 0, 0));
+        group.getNode(1).handleMessage(2, new RaftMessage.AppendAccepted(term, 1, 1, 0, 0, false));
         group.settle();
         assertThat(group.getNode(1).getCommitIndex()).isLessThan(index);
     }

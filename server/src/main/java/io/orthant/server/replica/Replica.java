@@ -175,6 +175,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
+        raft.recordRead();
         // A leader acknowledges only what it has applied, so its reads need not wait for a bulk entry in progress.
         boolean isCurrent = hasAppliedOwnTerm()
                 && getCommittedGeneration() == getDescriptor().getGeneration();
