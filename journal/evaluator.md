@@ -51,13 +51,66 @@ the heap. Loops that the JIT cannot unroll gained 2 to 4%, too little for the ob
 Shared passes, on 24 threads without a delta, before f196e59: 1,868 counts/s with one query per pass, 2,199 with 4, 2,352 with 16 and
 2,500 with 64. The evaluator is bound by instructions and latency more than by bandwidth, so sharing gains less than I expected.
 
+## Second round: stores, scattering and inlining
+
+The evaluator then ran at twice RoaringBitmap's speed. A profile without pending updates put 31% in loading bitsets, 16% in the fused
+pass, which reads each of them again from the L2 cache, and 31% in clearing, copying and scattering, which the profiler could not tell apart.
+
+Nanoseconds per chunk of eight bitsets from memory in three clauses, each with 480 values to scatter; best of nine rounds on a busy machine:
+
+| Loop | ns |
+|---|---|
+| Only loading; only scattering; the fused pass from the L2 cache | 1,748; 580; 655 |
+| Load, then the fused pass (the design until then) | 3,314 |
+| The fused pass straight from memory | 4,042 |
+| Load and fuse in blocks of 2 KiB, to stay in the L1 cache | 3,676 |
+| **Unite each clause from memory into its bitset, scatter into that, then combine** | 3,123 |
+| One loop written for exactly this expression | 2,782 |
+
+Stores decide how fast such a loop reads. Per bitset, one stream per store took 412 ns, two 289, and four 228, the same as loading
+alone. So a clause with three or more bitsets is united directly, and smaller ones share the load loop. A loop per expression would
+need generated code, which the JIT must compile before it is usable at all; I did not build it.
+
+Wrong guesses:
+
+- Scattering inside the load loop would hide one behind the other. With four streams it cost more than both in turn (3,131 ns for 1,024
+  values, against 2,204 for loading), and with eight it gained 3%.
+- A load whose result is unused would act as a prefetch. The JIT removes it, even with opaque or volatile access.
+- A bitset without its zero bytes, expanded by `vpexpandb`, would be smaller and need no scattering. It took 151 ns from the cache and
+  272 from memory, no less than a plain bitset, and 671 without AVX-512 VBMI2. The format was never written.
+- Filling runs with a fixed number of clamped stores would avoid mispredictions. It was no faster.
+
+The machine code of the scatter loop had ten instructions per value: the JIT's unrolling recomputed each address, and kept the base in a
+vector register. An inner loop of constant length compiles to four, and took 0.55 instead of 0.88 ns per value on sorted lists.
+Writing the eight steps out made whole counts twice as slow, because the method passed the JIT's limit on nodes and the last accesses
+became calls. The same limit had been hit at random before: in one JVM the old code took 7.8 ms instead of the usual 5.5. And a new
+branch in a caller, such as the first export, sent inlined vector loops back to the interpreter for seconds. So `server-jvm.options`
+forbids inlining the loops over a chunk.
+
+Milliseconds per count of the reference mix, on 2^24 users scaled to 2^26, without pending updates. The variants alternate in one JVM, and
+each query counts with its best of 12 runs, since the machine was busy. Each row includes those above it.
+
+| Change | Mix | Zipf, 20 tags in groups | Zipf, OR of 20 |
+|---|---|---|---|
+| Before (72e5d4c) | 4.70 | 7.49 | 7.05 |
+| Uniting from memory, and the scatter loop | 3.63 | 5.98 | 4.89 |
+| A table per clause and 16 chunks, instead of walking the cursors in each chunk | 3.53 | 5.84 | 4.66 |
+| Bitsets from 1,025 members instead of 1,281: 6% more bytes | 3.44 | 5.70 | 4.45 |
+
+In an earlier run of means, uniting alone went from 5.51 to 4.69. Not kept, at 2% or less: bitsets from 801 members (16% more bytes), at
+most 16 runs per container, uniting from one, two or four bitsets, scattering after all clauses are loaded, and a special case for
+counting a lone union.
+
+The table had a bug that the property test found at its first run. When removes emptied a clause's only list, the clause still had a
+positive bound but no operand, and its end mark negated the clause before it.
+
 ## Against the targets
 
-The targets of 5 times RoaringBitmap and 4 times CRoaring are missed by far; docs/performance.md has the table. They came from a
-read-only prototype on 2,000 tags, where RoaringBitmap took 22 ms. Here it takes 11 to 15 ms: fewer of the drawn tags fall in its slow
-band of 1,000 to 4,000 values, and the benchmark orders each union largest first. Five times that would be within a factor of two of
-the memory roofline. Half of our time goes to the pending delta (delta.md), which the peers do not have. Three sparse tags are our worst
-case, since finding a tag in three layers of each range costs more than intersecting it.
+docs/performance.md has the table. The targets of 5 times RoaringBitmap and 4 times CRoaring came from a read-only prototype on 2,000
+tags, where RoaringBitmap took 22 ms. Here it takes 11 to 13 ms: fewer of the drawn tags fall in its slow band of 1,000 to 4,000 values,
+and the benchmark orders each union largest first. Five times that is 2.3 ms, of which reading the operands alone takes 1.7, and nothing
+that I tried overlaps other work with that reading. Three sparse tags are our worst case, since finding a tag in each layer of each
+range costs more than intersecting it.
 
 ## Keeping vectors out of the heap
 

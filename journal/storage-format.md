@@ -29,7 +29,8 @@ With a pending delta:
 | 4,096 (Roaring's) | 1.53 | 15.5 | 3.01 | 24.7 |
 
 Going below 1,280 gains 2% for 27% more bytes and breaks the target of 2.1 bytes per pair. The threshold was the property
-`tune.array` from 41eaa74 until eeb505e. It is part of the format now, because the digest hashes encoded containers.
+`tune.array` from 41eaa74 until eeb505e. The digest hashes encoded containers, so all replicas must agree on it.
+Once bitsets had become cheaper to unite, 1,024 gained 3% for 6% more bytes, and replaced it (evaluator.md).
 
 ## Range size
 
