@@ -15,9 +15,7 @@ import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,9 +33,9 @@ final class Replica implements LocalReplica {
     private final Applier applier;
     private final ReplicaPersistence persistence;
     private final ViewWaiters viewWaiters;
+    private final RaftOutbox outbox;
     private final LongAdder evaluationNanos = new LongAdder();
-    /** Senders that the applied configuration lacks. */
-    private final Map<Integer, String> senderNodeIds = new HashMap<>();
+
     /** Entries through this index are a replay, whose digests no other replica is waiting for. */
     private final long openedIndex;
 
@@ -67,7 +65,8 @@ final class Replica implements LocalReplica {
         rangeId = announcedView.descriptor().getRangeId();
         openedIndex = hardState.commitIndex();
 
-        raft = new RaftNode(replicaId, log, hardState, environment.random(), this::sendRaftMessage);
+        outbox = new RaftOutbox(host, this);
+        raft = new RaftNode(replicaId, log, hardState, environment.random(), outbox);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
     }
 
@@ -120,7 +119,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public @Nullable String getLeaderNodeId() {
-        return findNodeId(raft.getLeaderId());
+        return outbox.findNodeId(raft.getLeaderId());
     }
 
     @Override
@@ -245,9 +244,7 @@ final class Replica implements LocalReplica {
             sendRemoval(senderNodeId);
             return;
         }
-        if (getDescriptor().configuration().findMember(envelope.senderId()) == null) {
-            senderNodeIds.put(envelope.senderId(), senderNodeId);
-        }
+        outbox.recordSender(envelope.senderId(), senderNodeId);
         // Dropping entries is the follower's backpressure: the leader sends them again after its next heartbeat.
         if (envelope.message() instanceof RaftMessage.Append append
                 && !host.getMemory().tryReserve(countPayloadBytes(append))) {
@@ -377,27 +374,8 @@ final class Replica implements LocalReplica {
         announcedView = view;
         announcedLeaderId = raft.getLeaderId();
         if (isChanged) {
-            senderNodeIds
-                    .keySet()
-                    .removeIf(senderId -> view.descriptor().configuration().findMember(senderId) != null);
+            outbox.removeAppliedSenders();
             host.announceChange(this);
-        }
-    }
-
-    /** The latest configuration comes last: it may be uncommitted, and drop a live member or misassign an ID. */
-    private @Nullable String findNodeId(int replicaId) {
-        Member applied = getDescriptor().configuration().findMember(replicaId);
-        if (applied != null) {
-            return applied.nodeId();
-        }
-        Member member = raft.getLog().getLatestConfiguration().findMember(replicaId);
-        return senderNodeIds.getOrDefault(replicaId, member == null ? null : member.nodeId());
-    }
-
-    private void sendRaftMessage(int recipientId, RaftMessage message) {
-        String nodeId = findNodeId(recipientId);
-        if (nodeId != null) {
-            host.getChannel().send(nodeId, new Envelope(rangeId, raft.getReplicaId(), recipientId, message));
         }
     }
 
