@@ -22,7 +22,7 @@ CPU time of the HTTP threads per request; one node, `wrk` with 16 connections, a
 | The same with TLS and a token | 57.0, 55.0, 57.5 |
 
 About half of a count's HTTP cost is the floor of any request. TLS from the JDK plus the token's SHA-256 add 13
-microseconds, so a native TLS library was not tried.
+microseconds, so a native TLS library was not tried then. It is used now; see [tls-provider.md](tls-provider.md).
 
 ## Reading while a request runs
 
