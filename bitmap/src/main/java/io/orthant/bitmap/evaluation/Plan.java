@@ -9,6 +9,7 @@ import io.orthant.bitmap.storage.TagKey;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A compiled expression. It is immutable and independent of any range, so threads and ranges share it. */
 public final class Plan implements Selector {
@@ -23,8 +24,9 @@ public final class Plan implements Selector {
 
     private Plan(Expression expression) {
         root = compileIntersection(expression);
-        keys = expression.listTags().stream().map(TagKey::of).toArray(TagKey[]::new);
-        hasPatterns = !expression.listPrefixes().isEmpty();
+        List<TagKey> keyList = new ArrayList<>();
+        hasPatterns = collectKeys(List.of(root), keyList);
+        keys = keyList.toArray(new TagKey[0]);
     }
 
     public static Plan compile(Expression expression) {
@@ -40,6 +42,26 @@ public final class Plan implements Selector {
         return Evaluator.getForCurrentThread()
                 .select(this, version, IdInterval.ALL, Long.MAX_VALUE, Integer.MAX_VALUE)
                 .ids();
+    }
+
+    /** Adds the tags of {@code terms} to {@code keys}, and returns whether the terms have a pattern. */
+    private static boolean collectKeys(List<Term> terms, List<TagKey> keys) {
+        boolean hasPattern = false;
+        for (Term term : terms) {
+            switch (term) {
+                case Term.Tag tag -> keys.add(tag.key());
+                case Term.Pattern _ -> hasPattern = true;
+                case Term.AtLeast atLeast -> hasPattern |= collectKeys(atLeast.operands(), keys);
+                case Term.Xor xor -> hasPattern |= collectKeys(xor.operands(), keys);
+                case Term.Intersection intersection -> {
+                    for (List<Term> union : intersection.unions()) {
+                        hasPattern |= collectKeys(union, keys);
+                    }
+                    hasPattern |= collectKeys(intersection.excluded(), keys);
+                }
+            }
+        }
+        return hasPattern;
     }
 
     /** Every tag is a subset of the known users, so those are read only if nothing else bounds the result. */
@@ -75,10 +97,11 @@ public final class Plan implements Selector {
         if (!isUnion(expression)) {
             return List.of(compileOperand(expression));
         }
-        return expression.getChildren().stream()
-                .flatMap(operand -> compileUnion(operand).stream())
-                .distinct()
-                .toList();
+        Set<Term> terms = new LinkedHashSet<>();
+        for (Expression operand : expression.getChildren()) {
+            terms.addAll(compileUnion(operand));
+        }
+        return List.copyOf(terms);
     }
 
     private static Term compileOperand(Expression expression) {

@@ -148,7 +148,7 @@ final class Workspace implements AutoCloseable {
 
     private Operands bindOperands(List<Term> terms, RangeVersion version, boolean isUnion) {
         List<TagCursor> tags = new ArrayList<>(terms.size());
-        List<Node> nodes = new ArrayList<>();
+        List<Node> nodes = new ArrayList<>(0);
         for (Term term : terms) {
             switch (term) {
                 case Term.Tag tag -> tags.add(bindTag(tag.key(), version));

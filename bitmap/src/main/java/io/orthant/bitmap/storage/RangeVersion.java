@@ -40,10 +40,6 @@ public final class RangeVersion {
     }
 
     public boolean hasTag(TagKey key) {
-        // Without tombstones any layer may answer, and the base file usually does.
-        if (!hasTombstones() && layers[0].findState(key) == TagState.REPLACED) {
-            return true;
-        }
         for (int index = layers.length - 1; index >= 0; index--) {
             TagState state = layers[index].findState(key);
             if (state != null && state != TagState.REDUCED) {
