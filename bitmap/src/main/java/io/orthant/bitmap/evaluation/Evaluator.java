@@ -46,6 +46,10 @@ public final class Evaluator {
         workspace = new Workspace(cache);
     }
 
+    public static long getSharedCacheBytes() {
+        return SHARED_CACHE.getAllocatedBytes();
+    }
+
     public static Evaluator getForCurrentThread() {
         return EVALUATORS.get();
     }

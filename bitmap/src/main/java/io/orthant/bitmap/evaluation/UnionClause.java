@@ -4,6 +4,7 @@ import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
+import io.orthant.bitmap.storage.TagChunk;
 import io.orthant.bitmap.storage.TagCursor;
 
 /**
@@ -112,7 +113,7 @@ final class UnionClause {
             long entry = table[index];
             if (entry < 0) {
                 loadTag(entry).addCandidatesTo(members, candidates, count);
-            } else if (getLength(entry) > count * TagCursor.SEARCH_RATIO) {
+            } else if (getLength(entry) > count * TagChunk.SEARCH_RATIO) {
                 ValueLists.search(members, entry >>> LENGTH_BITS, getLength(entry), candidates, count);
             } else {
                 ValueLists.scatter(members, entry >>> LENGTH_BITS, getLength(entry));

@@ -30,6 +30,9 @@ public final class TagCache {
     /** 16 MiB of heap. */
     private static final int MAX_INDEX_SLOTS = 1 << 21;
 
+    /** Holds the bitsets of about ten ranges of the reference data, which get half of all reads. */
+    private static final long MIN_DEFAULT_BYTES = 512 << 20;
+
     private record Slab(long address, List<CachedTag> tags) {}
 
     private final int slabBytes;
@@ -57,7 +60,7 @@ public final class TagCache {
 
     /**
      * Returns a cache of {@code orthant.tagCacheBytes} bytes. Without that system property it takes half as much as the
-     * heap, but leaves five sixths of the remaining memory to the mapped files.
+     * heap and at least 512 MiB, but leaves five sixths of the remaining memory to the mapped files.
      */
     public static TagCache createDefault() {
         long heapBytes = Runtime.getRuntime().maxMemory();
@@ -66,7 +69,7 @@ public final class TagCache {
         String configuredBytes = System.getProperty("orthant.tagCacheBytes");
         return new TagCache(
                 configuredBytes == null
-                        ? Math.clamp((totalBytes - heapBytes) / 6, 0, heapBytes / 2)
+                        ? Math.clamp((totalBytes - heapBytes) / 6, 0, Math.max(MIN_DEFAULT_BYTES, heapBytes / 2))
                         : Long.parseLong(configuredBytes));
     }
 

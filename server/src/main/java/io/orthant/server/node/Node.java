@@ -188,6 +188,9 @@ public final class Node implements AutoCloseable {
                         new FileDescriptorMetrics(),
                         new DiskSpaceMetrics(dataDirectory.toFile()))
                 .forEach(binder -> binder.bindTo(metrics));
+        Gauge.builder("orthant.tag.cache.bytes", Evaluator::getSharedCacheBytes)
+                .description("Native memory of the merged copies of frequently read tags")
+                .register(metrics);
         Gauge.builder("orthant.disk.deleted.mapped.bytes", disk, DirectoryDisk::getDeletedMappedBytes)
                 .description("Deleted files that occupy the disk until a garbage collection unmaps them")
                 .register(metrics);
