@@ -62,7 +62,7 @@ public final class BulkPacer {
     /** The longest timer, so a new rate or deadline takes effect soon. The budget also accumulates for this long. */
     private static final long MAX_TIMER_NANOS = MILLISECONDS.toNanos(10);
 
-    /** Above 300 exports with 8 requests each (I8). The excess goes on to admission control. */
+    /** Above 300 exports with 8 requests each (I8). The excess starts at once, and meets the limit of exports. */
     private static final int MAX_WAITING_COUNT = 4_096;
 
     private record Step(long costNanos, long deadlineNanos, Runnable task) {}

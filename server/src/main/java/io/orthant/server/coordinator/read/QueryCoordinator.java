@@ -61,6 +61,15 @@ public final class QueryCoordinator {
     /** A plan is a count that shares no frame, and a response with a line per range. */
     private static final long PLAN_COST_NANOS = 3 * Export.BLOCK_COST_NANOS;
 
+    /** How a request takes part in admission control. */
+    private enum Admission {
+        /** Takes a slot, and its latency shows the load. */
+        MEASURED,
+        COUNTED,
+        /** The pacer and the limit of exports bound it. A refusal would shed next to nothing, and fail a whole stream. */
+        EXEMPT
+    }
+
     private final ReadContext.Services services;
     private final EventLoop loop;
     private final PinTable pins;
@@ -260,7 +269,7 @@ public final class QueryCoordinator {
             ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
         ReadContext context = createContext(options, result);
-        loop.execute(() -> admitRequest(context, isCheap, reader, result));
+        loop.execute(() -> admitRequest(context, isCheap ? Admission.MEASURED : Admission.COUNTED, reader, result));
         return result;
     }
 
@@ -271,8 +280,9 @@ public final class QueryCoordinator {
             ReadOptions options,
             Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        Admission mode = kind == BulkPacer.Kind.EXPORT_START ? Admission.EXEMPT : Admission.COUNTED;
         loop.execute(() -> bulkPacer.submitStep(
-                kind, costNanos, () -> admitRequest(createContext(options, result), false, reader, result)));
+                kind, costNanos, () -> admitRequest(createContext(options, result), mode, reader, result)));
         return result;
     }
 
@@ -282,7 +292,7 @@ public final class QueryCoordinator {
 
     private <T> void admitRequest(
             ReadContext context,
-            boolean isCheap,
+            Admission mode,
             Function<ReadContext, CompletableFuture<T>> reader,
             CompletableFuture<T> result) {
         if (!services.view().isReady()) {
@@ -290,18 +300,19 @@ public final class QueryCoordinator {
                     ErrorCode.RANGE_UNAVAILABLE,
                     "this node is not ready: it has not joined a cluster or has no routes yet",
                     ReadContext.toFailedRanges(List.of(context.options().interval()))));
-        } else if (!admission.tryAdmit(
-                loop.getNanoTime(), services.view().getNodes().size())) {
+        } else if (mode != Admission.EXEMPT
+                && !admission.tryAdmit(
+                        loop.getNanoTime(), services.view().getNodes().size())) {
             result.completeExceptionally(
                     createRefusal("this node has more queries in progress than the cluster can answer in time"));
         } else {
-            runRequest(context, isCheap, reader, result);
+            runRequest(context, mode, reader, result);
         }
     }
 
     private <T> void runRequest(
             ReadContext context,
-            boolean isCheap,
+            Admission mode,
             Function<ReadContext, CompletableFuture<T>> reader,
             CompletableFuture<T> result) {
         long startNanos = loop.getNanoTime();
@@ -317,8 +328,10 @@ public final class QueryCoordinator {
             }
             loop.execute(() -> {
                 timer.cancel();
-                admission.release();
-                if (isCheap && (error == null || error.getCode() == ErrorCode.TIMEOUT)) {
+                if (mode != Admission.EXEMPT) {
+                    admission.release();
+                }
+                if (mode == Admission.MEASURED && (error == null || error.getCode() == ErrorCode.TIMEOUT)) {
                     long latencyNanos = loop.getNanoTime() - startNanos;
                     admission.recordLatency(latencyNanos);
                     bulkPacer.recordCountLatency(latencyNanos);

@@ -102,6 +102,20 @@ class BulkPacerTest {
         assertThat(measureExports(cluster, queries)).isGreaterThan(Duration.ofMillis(600));
     }
 
+    @Test
+    void exportStartsWhileAdmissionControlRefusesCounts() {
+        ReadCluster cluster = new ReadCluster(1, 3, FanOut.DEFAULT);
+        cluster.addUsers("a", 1);
+        QueryCoordinator queries = cluster.nodes.getFirst().queries();
+        List<? extends CompletableFuture<?>> counts = IntStream.range(0, 3_000)
+                .mapToObj(_ -> queries.count("a", ReadCluster.EVERYWHERE))
+                .toList();
+        cluster.simulation
+                .awaitResult(queries.openExport("a", ExportFormat.TEXT, ReadCluster.EVERYWHERE))
+                .close();
+        assertThat(counts.getLast()).isCompletedExceptionally();
+    }
+
     /** Returns the time to open 300 exports with a timeout of 500 ms, and fails if one of them does. */
     private static Duration measureExports(ReadCluster cluster, QueryCoordinator queries) {
         long startNanos = cluster.simulation.getNanoTime();
