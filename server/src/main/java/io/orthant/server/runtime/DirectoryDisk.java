@@ -34,7 +34,7 @@ public final class DirectoryDisk implements Disk, Closeable {
     private static final int MAX_WRITE_BYTES = 2 << 20;
 
     /** A large file is flushed in steps, so that its final fsync does not queue ahead of the log's for long. */
-    private static final long MAX_UNSYNCED_BYTES = 8L << 20;
+    private static final long MAX_UNSYNCED_BYTES = 2L << 20;
 
     /** An fsync that does not grow the file needs no journal commit and is 1.7x faster (journal/shared-log.md). */
     private static final int PREALLOCATION_BYTES = 1 << 20;
