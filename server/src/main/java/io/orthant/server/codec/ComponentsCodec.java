@@ -1,46 +1,41 @@
 package io.orthant.server.codec;
 
+import static java.lang.invoke.MethodType.methodType;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one record class as its components in declaration order. */
+/**
+ * Encodes one record class as its components in declaration order. One method handle covers all components, so the JIT
+ * compiles it like a hand-written method, without boxing or a virtual call per component.
+ */
 final class ComponentsCodec implements ValueCodec {
-    /** Far above the nesting of any real message, and far below the stack limit. */
-    private static final int MAX_DEPTH = 32;
+    private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+
+    /** The types that {@link RecordOutput} and {@link RecordInput} handle unboxed, with their methods' suffixes. */
+    private static final Map<Class<?>, String> UNBOXED_TYPE_NAMES =
+            Map.of(long.class, "Long", int.class, "Int", boolean.class, "Boolean");
 
     private final Class<?> type;
     private final RecordComponent[] components;
-    private final MethodHandle[] accessors;
-    private final MethodHandle constructor;
     private final ValueCodec[] codecs;
+
+    /** Created on first use, since a process needs few of its types soon after its start. */
+    private volatile @Nullable MethodHandle writer;
+
+    private volatile @Nullable MethodHandle reader;
 
     ComponentsCodec(Class<?> type) {
         this.type = type;
         components = type.getRecordComponents();
-        accessors = new MethodHandle[components.length];
         codecs = new ValueCodec[components.length];
-        try {
-            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-            Class<?>[] parameterTypes = new Class<?>[components.length];
-            for (int i = 0; i < components.length; i++) {
-                parameterTypes[i] = components[i].getType();
-                accessors[i] = lookup.unreflect(components[i].getAccessor()).asType(MethodType.genericMethodType(1));
-            }
-            constructor = lookup.findConstructor(type, MethodType.methodType(void.class, parameterTypes))
-                    .asType(MethodType.genericMethodType(components.length))
-                    .asSpreader(Object[].class, components.length);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("record " + type.getName() + " is not accessible", e);
-        }
     }
 
     /** Separate from the constructor, so that a record can contain its own type. */
@@ -51,43 +46,102 @@ final class ComponentsCodec implements ValueCodec {
     }
 
     @Override
-    public void write(ByteBuf output, @Nullable Object value) {
+    public void write(RecordOutput output, @Nullable Object value) {
         requireNonNull(value);
         if (codecs.length == 0) {
-            output.writeByte(0);
+            output.writeBoolean(false);
         }
-        for (int i = 0; i < codecs.length; i++) {
-            try {
-                codecs[i].write(output, (Object) accessors[i].invokeExact(value));
-            } catch (Error e) {
-                throw e;
-            } catch (Throwable e) {
-                throw new IllegalArgumentException(
-                        "cannot encode " + type.getSimpleName() + "." + components[i].getName()
-                                + " (null requires @Nullable): " + e,
-                        e);
-            }
+        try {
+            MethodHandle handle = writer;
+            (handle != null ? handle : createWriter()).invokeExact(output, value);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new IllegalArgumentException("record " + type.getName() + " is not accessible", e);
         }
     }
 
     @Override
-    public Object read(ByteBuf input, int depth) {
-        if (depth > MAX_DEPTH) {
-            throw new MalformedRecordException("records are nested deeper than " + MAX_DEPTH + " levels");
-        }
+    public Object read(RecordInput input) {
+        input.enterRecord();
         if (codecs.length == 0) {
-            input.skipBytes(1);
-        }
-        @Nullable Object[] arguments = new Object[codecs.length];
-        for (int i = 0; i < codecs.length; i++) {
-            arguments[i] = codecs[i].read(input, depth + 1);
+            input.readFixed(1);
         }
         try {
-            return (Object) constructor.invokeExact(arguments);
-        } catch (Error e) {
+            MethodHandle handle = reader;
+            return (Object) (handle != null ? handle : createReader()).invokeExact(input);
+        } catch (MalformedRecordException | Error e) {
             throw e;
         } catch (Throwable e) {
             throw new MalformedRecordException("invalid " + type.getSimpleName() + ": " + e, e);
+        } finally {
+            input.leaveRecord();
+        }
+    }
+
+    private MethodHandle createWriter() throws ReflectiveOperationException {
+        MethodHandles.Lookup recordLookup = MethodHandles.privateLookupIn(type, LOOKUP);
+        MethodHandle handle = MethodHandles.empty(methodType(void.class, RecordOutput.class, type));
+        for (int i = components.length - 1; i >= 0; i--) {
+            MethodHandle accessor = recordLookup.unreflect(components[i].getAccessor());
+            handle = MethodHandles.foldArguments(handle, MethodHandles.filterArguments(findWriter(i), 1, accessor));
+        }
+        handle = handle.asType(methodType(void.class, RecordOutput.class, Object.class));
+        writer = handle;
+        return handle;
+    }
+
+    /** {@link MethodHandles#filterArguments} runs its filters from left to right, which is the order of the encoding. */
+    private MethodHandle createReader() throws ReflectiveOperationException {
+        Class<?>[] parameterTypes = new Class<?>[components.length];
+        MethodHandle[] readers = new MethodHandle[components.length];
+        for (int i = 0; i < components.length; i++) {
+            parameterTypes[i] = components[i].getType();
+            readers[i] = findReader(i);
+        }
+        MethodHandle constructor = MethodHandles.privateLookupIn(type, LOOKUP)
+                .findConstructor(type, methodType(void.class, parameterTypes));
+        MethodHandle handle = MethodHandles.permuteArguments(
+                        MethodHandles.filterArguments(constructor, 0, readers),
+                        methodType(type, RecordInput.class),
+                        new int[components.length])
+                .asType(methodType(Object.class, RecordInput.class));
+        reader = handle;
+        return handle;
+    }
+
+    private MethodHandle findWriter(int index) throws ReflectiveOperationException {
+        Class<?> componentType = components[index].getType();
+        String typeName = UNBOXED_TYPE_NAMES.get(componentType);
+        if (typeName != null) {
+            return LOOKUP.findVirtual(RecordOutput.class, "write" + typeName, methodType(void.class, componentType));
+        }
+        String name = type.getSimpleName() + "." + components[index].getName();
+        return LOOKUP.bind(
+                        new ComponentWriter(name, codecs[index]),
+                        "write",
+                        methodType(void.class, RecordOutput.class, Object.class))
+                .asType(methodType(void.class, RecordOutput.class, componentType));
+    }
+
+    private MethodHandle findReader(int index) throws ReflectiveOperationException {
+        Class<?> componentType = components[index].getType();
+        String typeName = UNBOXED_TYPE_NAMES.get(componentType);
+        return typeName != null
+                ? LOOKUP.findVirtual(RecordInput.class, "read" + typeName, methodType(componentType))
+                : LOOKUP.findVirtual(ValueCodec.class, "read", methodType(Object.class, RecordInput.class))
+                        .bindTo(codecs[index])
+                        .asType(methodType(componentType, RecordInput.class));
+    }
+
+    /** Names the component in an error. */
+    record ComponentWriter(String name, ValueCodec codec) {
+        void write(RecordOutput output, @Nullable Object value) {
+            try {
+                codec.write(output, value);
+            } catch (RuntimeException e) {
+                throw new IllegalArgumentException("cannot encode " + name + " (null requires @Nullable): " + e, e);
+            }
         }
     }
 

@@ -2,10 +2,8 @@ package io.orthant.server.codec;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +21,7 @@ final class ContainerCodecs {
 
     record NullableCodec(ValueCodec valueCodec) implements ValueCodec {
         @Override
-        public void write(ByteBuf output, @Nullable Object value) {
+        public void write(RecordOutput output, @Nullable Object value) {
             output.writeBoolean(value != null);
             if (value != null) {
                 valueCodec.write(output, value);
@@ -31,8 +29,8 @@ final class ContainerCodecs {
         }
 
         @Override
-        public @Nullable Object read(ByteBuf input, int depth) {
-            return Varints.readIndex(input, 2) == 0 ? null : valueCodec.read(input, depth);
+        public @Nullable Object read(RecordInput input) {
+            return input.readBoolean() ? valueCodec.read(input) : null;
         }
 
         @Override
@@ -45,21 +43,22 @@ final class ContainerCodecs {
     /** Sets keep their iteration order, so that decoding is deterministic. */
     record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ValueCodec {
         @Override
-        public void write(ByteBuf output, @Nullable Object value) {
-            Collection<?> elements = (Collection<?>) requireNonNull(value);
-            Varints.writeUnsigned(output, elements.size());
+        public void write(RecordOutput output, @Nullable Object value) {
+            // An iterator would cost two interface calls per element, since this method sees every kind of collection.
+            @Nullable Object[] elements = ((Collection<?>) requireNonNull(value)).toArray();
+            output.writeUnsigned(elements.length);
             for (Object element : elements) {
                 elementCodec.write(output, element);
             }
         }
 
         @Override
-        public Object read(ByteBuf input, int depth) {
-            int count = Varints.readCount(input, 1);
+        public Object read(RecordInput input) {
+            int count = input.readCount(1);
             Collection<@Nullable Object> elements =
                     isSet ? new LinkedHashSet<>() : new ArrayList<>(Math.min(count, MAX_INITIAL_CAPACITY));
             for (int i = 0; i < count; i++) {
-                elements.add(elementCodec.read(input, depth));
+                elements.add(elementCodec.read(input));
             }
             return elements;
         }
@@ -73,9 +72,9 @@ final class ContainerCodecs {
 
     record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec, boolean isSorted) implements ValueCodec {
         @Override
-        public void write(ByteBuf output, @Nullable Object value) {
+        public void write(RecordOutput output, @Nullable Object value) {
             Map<?, ?> entries = (Map<?, ?>) requireNonNull(value);
-            Varints.writeUnsigned(output, entries.size());
+            output.writeUnsigned(entries.size());
             for (Map.Entry<?, ?> entry : entries.entrySet()) {
                 keyCodec.write(output, entry.getKey());
                 valueCodec.write(output, entry.getValue());
@@ -83,11 +82,11 @@ final class ContainerCodecs {
         }
 
         @Override
-        public Object read(ByteBuf input, int depth) {
-            int count = Varints.readCount(input, 2);
+        public Object read(RecordInput input) {
+            int count = input.readCount(2);
             Map<@Nullable Object, @Nullable Object> entries = isSorted ? new TreeMap<>() : new LinkedHashMap<>();
             for (int i = 0; i < count; i++) {
-                entries.put(keyCodec.read(input, depth), valueCodec.read(input, depth));
+                entries.put(keyCodec.read(input), valueCodec.read(input));
             }
             return entries;
         }
@@ -103,29 +102,30 @@ final class ContainerCodecs {
     /** Writes the index of the value's type and then the value. */
     static final class UnionCodec implements ValueCodec {
         private final List<ValueCodec> codecs = new ArrayList<>();
-        private final Map<Class<?>, Integer> indexByType = new HashMap<>();
+        private final List<Class<?>> types = new ArrayList<>();
 
         void addVariant(Class<?> type, ValueCodec codec) {
-            if (indexByType.putIfAbsent(type, codecs.size()) != null) {
+            if (types.contains(type)) {
                 throw new IllegalArgumentException("type " + type.getName() + " is listed twice");
             }
+            types.add(type);
             codecs.add(codec);
         }
 
         @Override
-        public void write(ByteBuf output, @Nullable Object value) {
+        public void write(RecordOutput output, @Nullable Object value) {
             Class<?> type = requireNonNull(value).getClass();
-            Integer index = indexByType.get(type);
-            if (index == null) {
+            int index = types.indexOf(type);
+            if (index < 0) {
                 throw new IllegalArgumentException("type " + type.getName() + " is not registered with the codec");
             }
-            Varints.writeUnsigned(output, index);
+            output.writeUnsigned(index);
             codecs.get(index).write(output, value);
         }
 
         @Override
-        public @Nullable Object read(ByteBuf input, int depth) {
-            return codecs.get(Varints.readIndex(input, codecs.size())).read(input, depth);
+        public @Nullable Object read(RecordInput input) {
+            return codecs.get(input.readIndex(codecs.size())).read(input);
         }
 
         @Override

@@ -3,8 +3,8 @@ package io.orthant.server.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
@@ -15,15 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The codecs of scalars, strings, enums and primitive arrays. */
 final class LeafCodecs {
-    private record Leaf<T>(String name, Class<T> type, BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader)
+    private record Leaf<T>(
+            String name, Class<T> type, BiConsumer<RecordOutput, T> writer, Function<RecordInput, T> reader)
             implements ValueCodec {
         @Override
-        public void write(ByteBuf output, @Nullable Object value) {
+        public void write(RecordOutput output, @Nullable Object value) {
             writer.accept(output, type.cast(requireNonNull(value)));
         }
 
         @Override
-        public Object read(ByteBuf input, int depth) {
+        public Object read(RecordInput input) {
             return reader.apply(input);
         }
 
@@ -33,24 +34,32 @@ final class LeafCodecs {
         }
     }
 
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private static final List<Leaf<?>> LEAVES = List.of(
-            new Leaf<>("boolean", Boolean.class, ByteBuf::writeBoolean, input -> Varints.readIndex(input, 2) == 1),
-            new Leaf<>("byte", Byte.class, (output, value) -> output.writeByte(value), ByteBuf::readByte),
-            new Leaf<>("short", Short.class, (output, value) -> output.writeShortLE(value), ByteBuf::readShortLE),
+            new Leaf<>("boolean", Boolean.class, RecordOutput::writeBoolean, RecordInput::readBoolean),
+            new Leaf<>("byte", Byte.class, (output, value) -> output.writeFixed(value, Byte.BYTES), input ->
+                    (byte) input.readFixed(Byte.BYTES)),
+            new Leaf<>("short", Short.class, (output, value) -> output.writeFixed(value, Short.BYTES), input ->
+                    (short) input.readFixed(Short.BYTES)),
+            new Leaf<>("int", Integer.class, RecordOutput::writeInt, RecordInput::readInt),
+            new Leaf<>("long", Long.class, RecordOutput::writeLong, RecordInput::readLong),
             new Leaf<>(
-                    "int",
-                    Integer.class,
-                    (output, value) -> Varints.writeSigned(output, value),
-                    input -> Math.toIntExact(Varints.readSigned(input))),
-            new Leaf<>("long", Long.class, Varints::writeSigned, Varints::readSigned),
-            new Leaf<>("float", Float.class, ByteBuf::writeFloatLE, ByteBuf::readFloatLE),
-            new Leaf<>("double", Double.class, ByteBuf::writeDoubleLE, ByteBuf::readDoubleLE),
+                    "float",
+                    Float.class,
+                    (output, value) -> output.writeFixed(Float.floatToRawIntBits(value), Float.BYTES),
+                    input -> Float.intBitsToFloat((int) input.readFixed(Float.BYTES))),
+            new Leaf<>(
+                    "double",
+                    Double.class,
+                    (output, value) -> output.writeFixed(Double.doubleToRawLongBits(value), Double.BYTES),
+                    input -> Double.longBitsToDouble(input.readFixed(Double.BYTES))),
             new Leaf<>(
                     "string",
                     String.class,
-                    (output, value) -> writeBytes(output, value.getBytes(UTF_8)),
-                    input -> new String(readBytes(input), UTF_8)),
-            new Leaf<>("byte[]", byte[].class, LeafCodecs::writeBytes, LeafCodecs::readBytes),
+                    (output, value) -> output.writeBytes(value.getBytes(UTF_8)),
+                    input -> new String(input.readBytes(), UTF_8)),
+            new Leaf<>("byte[]", byte[].class, RecordOutput::writeBytes, RecordInput::readBytes),
             new Leaf<>("int[]", int[].class, LeafCodecs::writeInts, LeafCodecs::readInts),
             new Leaf<>("long[]", long[].class, LeafCodecs::writeLongs, LeafCodecs::readLongs));
 
@@ -66,54 +75,39 @@ final class LeafCodecs {
                                     .map(constant -> ((Enum<?>) constant).name())
                                     .toList(),
                     Object.class,
-                    (output, value) -> Varints.writeUnsigned(output, ((Enum<?>) value).ordinal()),
-                    input -> constants[Varints.readIndex(input, constants.length)]);
+                    (output, value) -> output.writeUnsigned(((Enum<?>) value).ordinal()),
+                    input -> constants[input.readIndex(constants.length)]);
         }
         return LEAVES.stream().filter(leaf -> leaf.type() == type).findFirst().orElse(null);
     }
 
-    private static void writeBytes(ByteBuf output, byte[] values) {
-        Varints.writeUnsigned(output, values.length);
-        output.writeBytes(values);
+    private static void writeInts(RecordOutput output, int[] values) {
+        output.writeUnsigned(values.length);
+        for (int value : values) {
+            output.writeFixed(value, Integer.BYTES);
+        }
     }
 
-    private static byte[] readBytes(ByteBuf input) {
-        byte[] values = new byte[Varints.readCount(input, 1)];
-        input.readBytes(values);
+    private static int[] readInts(RecordInput input) {
+        int[] values = new int[input.readCount(Integer.BYTES)];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = (int) input.readFixed(Integer.BYTES);
+        }
         return values;
     }
 
-    private static void writeInts(ByteBuf output, int[] values) {
-        reserveArray(output, values.length, Integer.BYTES).asIntBuffer().put(values);
+    private static void writeLongs(RecordOutput output, long[] values) {
+        output.writeUnsigned(values.length);
+        for (long value : values) {
+            output.writeFixed(value, Long.BYTES);
+        }
     }
 
-    private static int[] readInts(ByteBuf input) {
-        int[] values = new int[Varints.readCount(input, Integer.BYTES)];
-        consumeArray(input, values.length * Integer.BYTES).asIntBuffer().get(values);
+    private static long[] readLongs(RecordInput input) {
+        long[] values = new long[input.readCount(Long.BYTES)];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = input.readFixed(Long.BYTES);
+        }
         return values;
-    }
-
-    private static void writeLongs(ByteBuf output, long[] values) {
-        reserveArray(output, values.length, Long.BYTES).asLongBuffer().put(values);
-    }
-
-    private static long[] readLongs(ByteBuf input) {
-        long[] values = new long[Varints.readCount(input, Long.BYTES)];
-        consumeArray(input, values.length * Long.BYTES).asLongBuffer().get(values);
-        return values;
-    }
-
-    /** Writes the count and returns a view of the bytes reserved for the elements; the buffer must be contiguous. */
-    private static ByteBuffer reserveArray(ByteBuf output, int count, int bytesPerElement) {
-        Varints.writeUnsigned(output, count);
-        int byteCount = Math.multiplyExact(count, bytesPerElement);
-        int start = output.ensureWritable(byteCount).writerIndex();
-        return output.writerIndex(start + byteCount).nioBuffer(start, byteCount).order(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    private static ByteBuffer consumeArray(ByteBuf input, int byteCount) {
-        ByteBuffer elements = input.nioBuffer(input.readerIndex(), byteCount);
-        input.skipBytes(byteCount);
-        return elements.order(ByteOrder.LITTLE_ENDIAN);
     }
 }

@@ -47,9 +47,11 @@ public final class RecordCodec {
         return ByteBufUtil.getBytes(output);
     }
 
-    /** Appends {@code value} to {@code output}, which must not be a composite buffer. */
+    /** Appends {@code value} to {@code output}. */
     public void encode(Record value, ByteBuf output) {
-        root.write(output, value);
+        RecordOutput recordOutput = new RecordOutput(output);
+        root.write(recordOutput, value);
+        recordOutput.flush();
     }
 
     /**
@@ -66,11 +68,10 @@ public final class RecordCodec {
 
     /** Like {@link #decode(ByteBuffer)}; the result does not refer to {@code input}. */
     public Record decode(ByteBuf input) {
-        try {
-            return (Record) requireNonNull(root.read(input, 0));
-        } catch (IndexOutOfBoundsException | ArithmeticException e) {
-            throw new MalformedRecordException("record is truncated or holds an integer out of range", e);
-        }
+        RecordInput recordInput = new RecordInput(input);
+        Record value = (Record) requireNonNull(root.read(recordInput));
+        recordInput.finish();
+        return value;
     }
 
     /** Returns the layout of every type, one per line. */

@@ -95,7 +95,7 @@ final class RaftChannel {
     /** Sends the queued messages at once, unless the node has used up its share of frames; they then wait for more. */
     void flush() {
         if (!pendingPeers.isEmpty()) {
-            pacer.requestFlush();
+            pacer.flushOrSchedule();
         }
     }
 

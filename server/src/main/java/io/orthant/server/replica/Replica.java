@@ -279,16 +279,21 @@ final class Replica implements LocalReplica {
         }
     }
 
+    /** Sends and persists what the inputs have made due. {@link #flush} must follow. */
+    void flushRaft() {
+        if (!isClosed && persistence.isDurable()) {
+            raft.flush();
+            persistence.writeChanges();
+        }
+    }
+
     /** Sends, persists, applies and reports all that the inputs since the last call have made due. */
     void flush() {
         isFlushScheduled = false;
         if (isClosed) {
             return;
         }
-        if (persistence.isDurable()) {
-            raft.flush();
-            persistence.writeChanges();
-        }
+        flushRaft();
         Leadership current = updateLeadership();
         applier.applyThrough(raft.getLog(), raft.getCommitIndex());
         announceChange();

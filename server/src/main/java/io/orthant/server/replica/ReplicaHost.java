@@ -341,8 +341,13 @@ public final class ReplicaHost implements LocalReplicas {
     private void flushReplicas() {
         List<Replica> flushed = flushQueue;
         flushQueue = new ArrayList<>();
-        flushed.forEach(Replica::flush);
+        flushed.forEach(Replica::flushRaft);
         getChannel().flush();
+        // Applying takes milliseconds, so it queues behind the tasks that send the frames and start the fsync.
+        environment.loop().execute(() -> {
+            flushed.forEach(Replica::flush);
+            getChannel().flush();
+        });
     }
 
     private void handleEnvelope(String senderNodeId, Envelope envelope) {

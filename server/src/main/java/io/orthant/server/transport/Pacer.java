@@ -38,6 +38,16 @@ public final class Pacer {
         }
     }
 
+    /** Like {@link #requestFlush}, but a flush that is due runs before this method returns. */
+    public void flushOrSchedule() {
+        if (isActive || nextFlushNanos - loop.getNanoTime() > 0) {
+            requestFlush();
+        } else {
+            isActive = true;
+            runFlush();
+        }
+    }
+
     private void runFlush() {
         isRequested = false;
         long nowNanos = loop.getNanoTime();

@@ -45,10 +45,10 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
 
     /**
      * The pause of one record ends before its fsync does, so a write to one range never waits. Raft sends after an fsync,
-     * so this also batches its frames.
+     * so this also batches its frames. Twice the longest pause would save a quarter of the fsyncs for 3 to 6 ms of latency.
      */
     public static Pacing forLogRecords() {
-        return new Pacing(MICROSECONDS.toNanos(400), 0, MILLISECONDS.toNanos(6));
+        return new Pacing(MICROSECONDS.toNanos(400), 0, MILLISECONDS.toNanos(3));
     }
 
     /** On two cores an aggregator serves its cell of 15 nodes about every 9 ms. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -79,6 +80,28 @@ class RecordCodecTest {
         CODEC.encode(CONTAINERS, buffer);
         assertThat(CODEC.decode(buffer)).usingRecursiveComparison().isEqualTo(CONTAINERS);
         buffer.release();
+    }
+
+    @Test
+    void roundTripsAtEveryOffsetOfTheWindow() {
+        for (int length = 0; length < 2 * RecordOutput.WINDOW_BYTES + 20; length++) {
+            Containers shifted = new Containers(
+                    new byte[length],
+                    CONTAINERS.ints(),
+                    CONTAINERS.longs(),
+                    CONTAINERS.values(),
+                    CONTAINERS.names(),
+                    CONTAINERS.groups(),
+                    CONTAINERS.shape());
+            Scalars text = new Scalars(false, length, -1, 2, "x".repeat(length), Color.RED);
+            ByteBuf buffer = Unpooled.buffer();
+            CODEC.encode(shifted, buffer);
+            CODEC.encode(text, buffer);
+
+            assertThat(CODEC.decode(buffer)).usingRecursiveComparison().isEqualTo(shifted);
+            assertThat(CODEC.decode(buffer)).isEqualTo(text);
+            assertThat(buffer.readableBytes()).isZero();
+        }
     }
 
     @Test
