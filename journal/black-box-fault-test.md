@@ -44,3 +44,16 @@ on real machines with `--url`.
 
 The 13 were refusals with 429. A page of user IDs reserved memory for its `limit`, 32 MB, although it held under 200 IDs, so a
 node with a 512 MiB heap served only two at once. 3ed1e14 reserves by the size of the result.
+
+## The cost of the proxies
+
+The benchmark under faults sends all traffic between nodes through the proxies, whose CPU the nodes then lack.
+
+| Option | Result |
+|---|---|
+| Two virtual threads per connection | 3.5 cores at 500 counts/s (commit 64a5638) |
+| Two Netty event loops that hold back flushes (chosen) | The whole benchmark process takes 1.5 to 1.6 cores at 1,000 counts/s, against 0.7 to 0.8 without proxies. Part of the gain is the write path, which now sends fewer frames |
+| `tc` in a private network namespace | Free between faults, but the test kernel has no `netem`, so it could cut and not delay |
+| Proxies for one node only | The hottest range's leader is not known at the start, and rerouting an open connection would close it, which starts elections |
+
+The faults are as before: a cut holds back data and the end of a stream, and a delay stops reading while it holds a block.
