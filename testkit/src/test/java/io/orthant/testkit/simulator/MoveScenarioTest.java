@@ -13,6 +13,7 @@ import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaMessages;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.Write;
 import java.lang.ref.WeakReference;
@@ -100,9 +101,26 @@ class MoveScenarioTest {
 
     @Test
     void aNewLeaderThatHasCommittedNothingAnswersWithEveryAcknowledgedWrite() {
-        scenario.dropEnvelopes((_, receiverNodeId, envelope) -> receiverNodeId.equals("n2")
-                && envelope.message() instanceof RaftMessage.Append append
-                && append.entries().isEmpty());
+        // n2 gets the entries as if the leader had not fsynced them yet, and never hears of their commit.
+        scenario.rewriteEnvelopes((_, receiverNodeId, envelope) -> {
+            if (!receiverNodeId.equals("n2") || !(envelope.message() instanceof RaftMessage.Append append)) {
+                return envelope;
+            }
+            RaftMessage early = new RaftMessage.Append(
+                    append.term(),
+                    append.previousIndex(),
+                    append.previousTerm(),
+                    append.entries(),
+                    append.commitIndex(),
+                    0,
+                    append.retainIndex(),
+                    append.round(),
+                    append.isHeartbeat(),
+                    append.grant());
+            return append.entries().isEmpty()
+                    ? null
+                    : new Envelope(envelope.rangeId(), envelope.senderId(), envelope.recipientId(), early);
+        });
         scenario.updateInterval(IdInterval.ALL);
         leader.getMachine().killProcess();
         scenario.dropEnvelopes((senderNodeId, _, envelope) -> envelope.rangeId() == 0

@@ -12,7 +12,9 @@ import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A scripted run on six nodes. It starts with data in range 0 on n1 (leader), n2 and n3, and the system range elsewhere. */
 final class Scenario {
@@ -22,6 +24,12 @@ final class Scenario {
 
     interface EnvelopeFilter {
         boolean isDropped(String senderNodeId, String receiverNodeId, Envelope envelope);
+    }
+
+    interface EnvelopeRewriter {
+        /** Returns null to drop the envelope. */
+        @Nullable
+        Envelope rewriteEnvelope(String senderNodeId, String receiverNodeId, Envelope envelope);
     }
 
     private record SentMessage(String receiverNodeId, Record message) {}
@@ -83,6 +91,11 @@ final class Scenario {
     }
 
     void dropEnvelopes(EnvelopeFilter filter) {
+        rewriteEnvelopes((senderNodeId, receiverNodeId, envelope) ->
+                filter.isDropped(senderNodeId, receiverNodeId, envelope) ? null : envelope);
+    }
+
+    void rewriteEnvelopes(EnvelopeRewriter rewriter) {
         simulation
                 .getNetwork()
                 .setRewriter((senderNodeId, receiverNodeId, message) -> message instanceof RaftFrame frame
@@ -92,7 +105,9 @@ final class Scenario {
                                 frame.position(),
                                 frame.seenPosition(),
                                 frame.envelopes().stream()
-                                        .filter(envelope -> !filter.isDropped(senderNodeId, receiverNodeId, envelope))
+                                        .map(envelope ->
+                                                rewriter.rewriteEnvelope(senderNodeId, receiverNodeId, envelope))
+                                        .filter(Objects::nonNull)
                                         .toList())
                         : message);
     }

@@ -48,7 +48,8 @@ class SplitScenarioTest {
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n2", "n1", "n3"));
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n1", "n2", "n3"));
         scenario.updateInterval(RIGHT_HALF);
-        scenario.runForMillis(100);
+        // The commit index of an idle range reaches the disk after 250 ms.
+        scenario.runForMillis(400);
         ReplicaStatus before = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         scenario.simulation.getNetwork().isolateNode("n3");
         laggard.getMachine().cutPower();
