@@ -36,6 +36,7 @@ final class WarmUp {
             "? AND ? AND NOT ?",
             "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
             "? OR ? OR ? OR ? OR ? OR ? OR ? OR ?",
+            "ANY(t1*) OR t2 OR t3 OR ?",
             "NOT ?",
             "(? AND ?) OR (? XOR ?) OR AT_LEAST(2, ?, ?, ?)",
             "? AND ANY(t6*)");
@@ -66,10 +67,10 @@ final class WarmUp {
                 store.finishCheckpoint(
                         checkpoint, SegmentFile.open("warm-up", MemorySegment.ofArray(output.toByteArray())));
             }
-            // Odd rounds read a version that the delta has already moved past.
+            // Even rounds read a version that the delta has already moved past, at times one without any updates.
             RangeVersion earlier = store.getVersion();
             applyUpdates();
-            RangeVersion version = round % 2 == 0 ? store.getVersion() : earlier;
+            RangeVersion version = round % 2 == 1 ? store.getVersion() : earlier;
             for (Plan plan : plans) {
                 evaluator.count(plan, version, IdInterval.ALL);
             }

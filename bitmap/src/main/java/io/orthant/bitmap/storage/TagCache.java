@@ -27,6 +27,8 @@ public final class TagCache {
     /** Lower gains little, and makes a small cache copy tags that it evicts unread (journal/tag-cache.md). */
     private static final int ADMISSION_READ_COUNT = 4;
 
+    /** Once each admission evicts, a tag must be frequent enough to repay its copy before its own eviction. */
+    private static final int FULL_FACTOR = 3;
     /** 16 MiB of heap. */
     private static final int MAX_INDEX_SLOTS = 1 << 21;
 
@@ -42,6 +44,7 @@ public final class TagCache {
     private final List<Slab> slabs = new ArrayList<>();
     private int slabIndex = -1;
     private int freeBytes;
+    private volatile boolean isFull;
 
     /** @param capacityBytes 0 disables the cache */
     public TagCache(long capacityBytes) {
@@ -117,7 +120,8 @@ public final class TagCache {
     /** Counts a read of the uncached tag that {@code layers} is open on. Returns an acquired copy if it is admitted. */
     @Nullable
     CachedTag recordMiss(RangeVersion version, TagKey key, TagCursor layers) {
-        int slot = slabCount == 0 ? -1 : index.recordMiss(version, key, admissionReadCount);
+        int slot =
+                slabCount == 0 ? -1 : index.recordMiss(version, key, admissionReadCount * (isFull ? FULL_FACTOR : 1));
         CachedTag tag = slot < 0 ? null : CachedTag.create(this, slot, version, key, layers);
         if (tag != null) {
             index.put(tag);
@@ -145,6 +149,7 @@ public final class TagCache {
         if (slabs.size() < slabCount) {
             slabs.add(new Slab(HugePages.allocate(slabBytes), new ArrayList<>()));
         }
+        isFull |= slabIndex + 1 == slabCount;
         slabIndex = (slabIndex + 1) % slabs.size();
         if (slabIndex == 0) {
             // A tag must collect its reads between two wraps, so a smaller cache admits only more frequent tags.
