@@ -30,6 +30,9 @@ public final class Evaluator {
     /** An audience keeps this many chunks as bitsets (2 MiB), and further ones only where a list would be longer. */
     private static final int MAX_AUDIENCE_BITSETS = 256;
 
+    /** The bitsets of 2^20 IDs, with their headers. */
+    private static final int DENSE_SELECTION_BYTES = 129 << 10;
+
     private static final TagCache SHARED_CACHE = TagCache.createDefault();
 
     private static final ThreadLocal<Evaluator> EVALUATORS = ThreadLocal.withInitial(Evaluator::new);
@@ -191,7 +194,8 @@ public final class Evaluator {
 
     /** Returns the first selected IDs: at most {@code maxIds}, and no further chunk once they take {@code maxBytes}. */
     public Selection select(Plan plan, RangeVersion version, IdInterval interval, long maxIds, int maxBytes) {
-        IdSet.Builder ids = new IdSet.Builder();
+        // Growing to the size of a dense block would allocate three times as much.
+        IdSet.Builder ids = new IdSet.Builder((int) Math.min(Math.min(maxIds, maxBytes), DENSE_SELECTION_BYTES));
         try (workspace) {
             long result = workspace.scratch.push();
             for (ChunkScan scan = new ChunkScan(workspace, plan, version, interval); scan.hasChunk(); ) {

@@ -264,7 +264,7 @@ public final class IdSet {
 
     /** Builds a set from IDs or whole chunks in ascending order. {@link #build()} resets it for reuse. */
     public static final class Builder {
-        private final ByteSink sink = new ByteSink(64);
+        private final ByteSink sink;
         private long cardinality;
         private long lastChunkIndex = -1;
 
@@ -272,6 +272,14 @@ public final class IdSet {
         private char[] pendingValues = new char[16];
 
         private int pendingCount;
+
+        public Builder() {
+            this(64);
+        }
+
+        public Builder(int capacityBytes) {
+            sink = new ByteSink(capacityBytes);
+        }
 
         /** Adds an ID that is not below any earlier one; a repeated ID is ignored. */
         public Builder add(long userId) {

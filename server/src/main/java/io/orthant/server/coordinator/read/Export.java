@@ -37,6 +37,8 @@ final class Export implements ExportStream {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private PinnedAudience.Cursor summaryCursor;
     private @Nullable CompletableFuture<Response.@Nullable IdBlock> prefetchedBlock;
+    private boolean isSingleBlock;
+    private boolean isSummaryOpen;
 
     /** {@code closeListener} runs on the event loop. */
     Export(
@@ -94,7 +96,7 @@ final class Export implements ExportStream {
                         block -> encoder.addIds(block == null ? null : IdSet.fromBytes(block.ids()))));
             case ExportEncoder.Signal.NEEDS_SUMMARY ->
                 loop.execute(() -> supplyBlock(
-                        readSummary(), result, block -> encoder.addSummary(block == null ? null : block.chunks())));
+                        readSummary(), result, block -> encoder.addSummary(block == null ? null : getSummary(block))));
             case ExportEncoder.Signal.END -> {
                 close();
                 result.complete(null);
@@ -131,13 +133,30 @@ final class Export implements ExportStream {
         });
     }
 
+    /** Most exports cover one range, in one block. Its summary needs no further request and no further evaluation. */
     private CompletableFuture<Response.@Nullable IdBlock> readSummary() {
+        if (prefetchedBlock == null) {
+            prefetchedBlock = readFrom(idCursor);
+            return prefetchedBlock.thenCompose(_ -> {
+                isSingleBlock = !idCursor.isAtLaterBlock();
+                return readSummary();
+            });
+        }
+        if (isSingleBlock) {
+            // The encoder may read the summary twice, and starts both passes before it takes the block.
+            isSummaryOpen = !isSummaryOpen;
+            return isSummaryOpen ? prefetchedBlock : CompletableFuture.completedFuture(null);
+        }
         return readFrom(summaryCursor).thenApply(received -> {
             if (received == null) {
                 summaryCursor = audience.openCursor(true);
             }
             return received;
         });
+    }
+
+    private long[] getSummary(Response.IdBlock block) {
+        return isSingleBlock ? SelectService.summarizeChunks(IdSet.fromBytes(block.ids())) : block.chunks();
     }
 
     /** The first block was paced with the opening request. The timeout of a block starts after its wait. */

@@ -252,6 +252,19 @@ class QueryResultsTest {
                 .hasMessageContaining("range_unavailable");
     }
 
+    /** 20,000 chunks fit one block, but not the summary that the encoder retains. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20_000, 60_000})
+    void roaringExportOfOneRangeEqualsTheModel(int chunkCount) throws IOException {
+        long[] userIds = LongStream.range(0, chunkCount)
+                .map(index -> RANGE_COUNT * RANGE_SIZE + (index << 18))
+                .toArray();
+        addUsers("a", userIds);
+        assertThat(readExport(
+                        openExport(queries, "a", ExportFormat.ROARING64, EVERYWHERE), ExportFormat.ROARING64, () -> {}))
+                .isEqualTo(userIds);
+    }
+
     /** Tags differ by range, so a tag that one range omits may be the largest in total. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})

@@ -79,6 +79,10 @@ public final class RoaringEncoder implements ExportEncoder {
         if (phase == Phase.COUNTING_BUCKETS) {
             return Signal.NEEDS_SUMMARY;
         }
+        Step pendingSignal = phase == Phase.WRITING_BUCKETS ? findPendingSignal() : null;
+        if (pendingSignal != null) {
+            return pendingSignal;
+        }
         ByteBuffer output = allocateBuffer(PIECE_BYTES);
         if (phase == Phase.WRITING_BUCKET_COUNT) {
             output.putLong(remainingBucketCount);
@@ -101,6 +105,14 @@ public final class RoaringEncoder implements ExportEncoder {
         return step == null || (output.position() > 0 && step != Signal.INCONSISTENT)
                 ? new Output(output.flip())
                 : step;
+    }
+
+    /** Returns what the caller must do before there can be any output, so that no buffer is allocated in vain. */
+    private @Nullable Signal findPendingSignal() {
+        if (announcedCount > 0) {
+            return cursor == null && !areIdsAtEnd ? Signal.NEEDS_IDS : null;
+        }
+        return isSummaryAtEnd && chunkIndex == chunks.length ? checkEnd() : null;
     }
 
     /** Returns {@code output}, or a larger copy if the header, of at most 512 KiB, does not fit. */
