@@ -47,11 +47,11 @@ public final class BulkPacer {
     /** Doubles the rate in half a second; it settles where about a sixth of the periods have a slow count. */
     private static final double GROWTH_FACTOR = 1.15;
 
-    /** Keeps bulk work going while counts are slow for another reason: a twentieth of the smallest supported machine. */
-    static final double MIN_CORES = 0.1;
+    /** Keeps bulk work going while counts are slow for another reason. On small VMs a step costs several times its estimate. */
+    static final double MIN_CORES_PER_WORKER = 0.015;
 
     /** Unused rate is not kept above this, or twice the used one, so hundreds of exports cannot start at once. */
-    private static final double START_CORES = 0.2;
+    private static final double START_CORES_PER_WORKER = 2 * MIN_CORES_PER_WORKER;
 
     /** A node without a count for this long has no interactive load. */
     private static final long IDLE_NANOS = SECONDS.toNanos(1);
@@ -75,6 +75,8 @@ public final class BulkPacer {
     }
 
     private final EventLoop loop;
+    private final double minCores;
+    private final double startCores;
     private final double maxCores;
     private final List<StepQueue> queues =
             Stream.of(Kind.values()).map(_ -> new StepQueue()).toList();
@@ -94,6 +96,8 @@ public final class BulkPacer {
 
     BulkPacer(EventLoop loop, int workerCount, MeterRegistry metrics) {
         this.loop = loop;
+        minCores = MIN_CORES_PER_WORKER * workerCount;
+        startCores = START_CORES_PER_WORKER * workerCount;
         // The estimates may be too high, so an idle node allows more than it has.
         maxCores = 4.0 * workerCount;
         cores = maxCores;
@@ -125,7 +129,7 @@ public final class BulkPacer {
         lastCountNanos = loop.getNanoTime();
         if (latencyNanos > SLOW_COUNT_NANOS && !hasSlowCount) {
             hasSlowCount = true;
-            cores = Math.max(MIN_CORES, cores / 2);
+            cores = Math.max(minCores, cores / 2);
         }
         updateRate(lastCountNanos);
     }
@@ -139,7 +143,7 @@ public final class BulkPacer {
             cores = maxCores;
         } else if (!hasDelayedStep) {
             cores = Math.clamp(
-                    2.0 * (double) startedCostNanos / (double) elapsedNanos, START_CORES, Math.max(START_CORES, cores));
+                    2.0 * (double) startedCostNanos / (double) elapsedNanos, startCores, Math.max(startCores, cores));
         } else if (!hasSlowCount) {
             cores = Math.min(maxCores, cores * GROWTH_FACTOR);
         }

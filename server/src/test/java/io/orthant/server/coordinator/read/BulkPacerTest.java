@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class BulkPacerTest {
     private static final long MILLISECOND = MILLISECONDS.toNanos(1);
-    private static final int MIN_STEPS_PER_SECOND = (int) (BulkPacer.MIN_CORES * 1_000);
+    private static final int WORKER_COUNT = 7;
+    private static final int MIN_STEPS_PER_SECOND = (int) (BulkPacer.MIN_CORES_PER_WORKER * WORKER_COUNT * 1_000);
 
     private final Simulation simulation = new Simulation(1, new RecordCodec(List.of()));
     private final EventLoop loop = simulation
@@ -28,7 +29,7 @@ class BulkPacerTest {
             .startProcess(512L << 20, new SimpleMeterRegistry())
             .getEnvironment()
             .loop();
-    private final BulkPacer pacer = new BulkPacer(loop, 2, new SimpleMeterRegistry());
+    private final BulkPacer pacer = new BulkPacer(loop, WORKER_COUNT, new SimpleMeterRegistry());
     private final int[] startedCounts = new int[Kind.values().length];
 
     /** 0 while there are no counts. */
