@@ -29,7 +29,7 @@ What differs from the textbook, and why:
 
 | Choice | Reason |
 |---|---|
-| A follower's response carries its fsynced commit index | The acknowledgement rule. It costs a second fsync round per write |
+| A follower's response carries its fsynced commit index | The acknowledgement rule. It cost a second fsync round per write, until [one round](one-round-commit.md) replaced it |
 | A follower reports its durable state, not the fate of one message | No message waits for the disk. A heartbeat is answered at once, so a slow disk does not look like a dead node |
 | A truncation lowers the index of every write in flight | Checking the completed write's last term is not enough: an entry can be replaced and restored while two writes are pending |
 | A removed voter is never sent its removal | With that entry it would neither campaign nor vote for the others, and one more failure would leave no leader |

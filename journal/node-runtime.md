@@ -22,7 +22,7 @@ and a second set of types beside the records that the simulator prints and compa
 
 Primitives are boxed on their way through the handles. A generated class per record would avoid that; it was not built, because
 a message of that size spends over ten times longer in the kernel of a small VM. The codec is a quarter of the simulator's CPU time,
-so it is the first thing to try if a profile of a real node ever shows it.
+so it is the first thing to try if a profile of a real node ever shows it. One did; see [update-cost.md](update-cost.md).
 
 The encoding has no field names or numbers. A changed record would be misread silently, so a test pins each schema to its
 version. Every value takes at least one byte, which lets the decoder reject an element count before it allocates.

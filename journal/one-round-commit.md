@@ -62,6 +62,14 @@ configuration entry, a replica writes it at once and promises no more than it.
 after the fsync that they vouch for, so each has told the other a position that covers the entry before the acknowledgement.
 One thing is weaker: an acknowledged entry is now often in a node's last batch, whose damage only peers can detect.
 
+## A follower that evaluates
+
+The change had a cost that no test showed. The slower follower now learns of a commit only when its own fsync ends, some
+milliseconds after the other two. If it evaluates in that time it fails rule F, and the count needs a second pass. Waiting for
+its fsync would put the disk's stalls into counts. Telling every slower follower of the commit would add a fifth message to
+nearly every entry. So a follower that has evaluated in the last second says so in its responses, and only it is told. The
+rate of retries was not measured either way.
+
 ## Heartbeats
 
 Idle, 200 simulated nodes send 27,000 Raft frames per second. A member that was sent entries and has accepted some since the
@@ -73,7 +81,8 @@ append, and the follower would hear nothing for almost an election timeout.
 3,000 simulator seeds passed before the change was merged. The planted bugs were caught at these seeds: `no-restart-floor` 5,
 `accept-before-fsync` 9, `ack-at-commit` 99, `infer-before-own-fsync` 159, `infer-before-leader-fsync` 963. A follower that
 promises a commit index beyond its fsynced log survived 1,500 seeds, so `RaftNodeTest` pins that rule instead, as it does for
-learners, four voters and recovering followers.
+learners, four voters and recovering followers. The design's randomized model found no violation in 500,000 schedules with
+`SHORTCUT_STABLE_ONLY` and `RESTART_FLOOR`; its shortcut is close to this one, but not the same code.
 
 ## Result
 

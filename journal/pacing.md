@@ -53,7 +53,8 @@ was not measured by itself.
 ## What is left
 
 T1, T3 and T4 are missed on these machines. Evaluation takes about 0.45 ms per count and node, so 3,000 counts/s would need
-1.35 of the 2 cores before any message. Next steps, none tried:
+1.35 of the 2 cores before any message. Next steps, none tried then; [update-cost.md](update-cost.md) has the first two and today's
+settings for writes:
 
 - Cut relay spans by leader instead of by ID, so that a leader gets one frame per request instead of four.
 - Send the commit round to one follower only, or drop it with the three-voter shortcut.

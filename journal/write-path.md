@@ -61,7 +61,7 @@ Simulated network, 400 ranges, 100 requests that each touch every range, from ra
 At a low rate relays double the frames, because a span follows IDs and so a node with two leaders hears from two relays.
 Grouping by node would avoid that, but the relay would need its own state to merge replies. Raft frames outnumber write
 frames about six to one in the full simulation, so the simpler design stayed. Relays start at 32 nodes. In the simulation a paused relay delays
-the first request of each entry node by less than 200 ms. Relays have not been timed on real machines.
+the first request of each entry node by less than 200 ms. Spans were later replaced by cells; see [update-cost.md](update-cost.md).
 
 ## Profile
 
