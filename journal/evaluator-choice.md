@@ -47,3 +47,18 @@ A follower's evaluation fails if both other replicas learn of a commit, and atte
 100 write requests per second and a millisecond between frames that would be about one range in ten, so nearly every
 round would need a second pass. A follower therefore takes its version 2 ms after the frame arrives. With hedging off,
 0.1 of 206 ranges per round needed a retry. A run without the delay was not made.
+
+## Near saturation on one machine
+
+One `local` cluster at 1,300 counts/s with the update stream (commit 79facee), switching between the variants every 10 s;
+answers not checked. A count has 69 ranges.
+
+| Variant | Count p99, ms | Evaluation, cores | Evaluations on followers per second |
+|---|---|---|---|
+| Balancer, diversion by backlog, hedging | 149, 183 | 15.1, 16.5 | 29,000, 31,000 |
+| Balancer, hedging | 88, 230 | 14.1, 15.5 | 4,300, 4,800 |
+| Hedging | 93, 81, 133 | 13.6, 14.1, 15.6 | 2,600, 2,500, 4,100 |
+| Leaders only, no hedging | 61, 67 | 13.3, 13.2 | 0 |
+
+The balancer moves little. `NodeBacklogs` moved a third of the work, because each of nine coordinators sees a ninth of a node's
+queue. It now diverts only in clusters that use aggregators.

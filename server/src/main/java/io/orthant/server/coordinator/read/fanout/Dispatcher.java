@@ -20,7 +20,7 @@ public final class Dispatcher {
 
     public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
         EventLoop loop = environment.loop();
-        reader = new QuorumReader(environment, view, rpc);
+        reader = new QuorumReader(environment, view, rpc, fanOut.maxDirectNodeCount());
         Delegator forwarder = new Delegator(environment, view, rpc, reader, true, fanOut);
         Delegator tree = new Delegator(environment, view, rpc, reader, false, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.

@@ -27,7 +27,11 @@ public final class QuorumReader {
      */
     final Map<Long, String> fallbackEvaluators = new HashMap<>();
 
-    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc) {
+    private final int maxDirectNodeCount;
+
+    /** In a cluster of up to {@code maxDirectNodeCount} nodes, every node coordinates its own queries. */
+    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, int maxDirectNodeCount) {
+        this.maxDirectNodeCount = maxDirectNodeCount;
         this.view = view;
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
         loop = environment.loop();
@@ -36,6 +40,14 @@ public final class QuorumReader {
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");
+    }
+
+    /**
+     * Returns whether this node's own requests show the backlog of the nodes that it asks. As one of many coordinators it
+     * would divert on noise, and fill the followers' caches for nothing (journal/evaluator-choice.md).
+     */
+    boolean seesBacklogs() {
+        return view.getNodes().size() > maxDirectNodeCount;
     }
 
     /** Starts a round for {@code batch}, and returns the number of messages that this took. */

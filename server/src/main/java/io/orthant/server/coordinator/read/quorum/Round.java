@@ -133,7 +133,7 @@ final class Round {
             finish(JobResult.Status.UNAVAILABLE, unavailable);
             return;
         }
-        if (lastPassNanos < 0 && batch.getMode() == Query.Mode.SHARED) {
+        if (lastPassNanos < 0 && batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
             divertFromBusyNodes(assignments);
         }
         // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
@@ -204,7 +204,7 @@ final class Round {
     private void handleResponse(String nodeId, FrameDraft draft, Response response) {
         reservation.releaseShare(nodeId);
         if (response instanceof Response.FrameResult result) {
-            if (batch.getMode() == Query.Mode.SHARED) {
+            if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
                 reservation.recordCosts(result.evaluations());
             }
             evidence.addReply(nodeId, result.attestations());
