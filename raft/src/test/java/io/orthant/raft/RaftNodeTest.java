@@ -118,13 +118,7 @@ class RaftNodeTest {
 
     @Test
     void recoveringFollowerDoesNotInferACommitForALeaderThatItHasDeposed() {
-        Leader staleLeader = group.elect(1);
-        List<LogWrite> oldDisk = group.copyDisk(2);
-        group.isolatedIds.add(1);
-        group.append(group.elect(3));
-        group.restart(2, oldDisk, StateLoss.CERTAIN);
-        group.isolatedIds.clear();
-        group.isolatedIds.add(3);
+        Leader staleLeader = deposeLeaderAndRollBackVoter();
 
         long index = group.append(staleLeader);
 
@@ -269,14 +263,7 @@ class RaftNodeTest {
 
     @Test
     void recoveringReplicaDoesNotGiveAStaleLeaderAMajority() {
-        Leader staleLeader = group.elect(1);
-        List<LogWrite> oldDisk = group.copyDisk(2);
-        group.isolatedIds.add(1);
-        group.append(group.elect(3));
-
-        group.restart(2, oldDisk, StateLoss.CERTAIN);
-        group.isolatedIds.clear();
-        group.isolatedIds.add(3);
+        Leader staleLeader = deposeLeaderAndRollBackVoter();
         long index = group.append(staleLeader);
         group.runTicks(6);
         assertThat(group.getNode(1).getCommitIndex()).isLessThan(index);
@@ -342,6 +329,18 @@ class RaftNodeTest {
         group.getNode(1).acceptStateLoss();
         group.runTicks(60);
         assertThat(group.getLeaderIds()).containsExactly(3);
+    }
+
+    /** Returns replica 1, which replica 3 has replaced. It reaches only replica 2, which has forgotten its vote. */
+    private Leader deposeLeaderAndRollBackVoter() {
+        Leader staleLeader = group.elect(1);
+        List<LogWrite> oldDisk = group.copyDisk(2);
+        group.isolatedIds.add(1);
+        group.append(group.elect(3));
+        group.restart(2, oldDisk, StateLoss.CERTAIN);
+        group.isolatedIds.clear();
+        group.isolatedIds.add(3);
+        return staleLeader;
     }
 
     private static Append createAppend(long term, long previousIndex, List<Entry> entries) {
