@@ -22,6 +22,34 @@ Only the last was built. Sums cannot be taken apart again, which is why acceptan
 silent for 250 ms, the whole breakdown starts again without it. A node's permit for wide breakdowns covers only its own
 ranges, since two trees that each held a permit while waiting for the other's node would deadlock.
 
+### The largest tags
+
+The top 20 of 60,000 tags on `local` took 1.14 s the first time and 0.56 to 0.63 s afterwards (commit 72e5d4c), with 1.8 s of
+CPU per node. The guess was that looking up each tag by name dominates. The profile said otherwise:
+
+| Share of the CPU | Work |
+|---|---|
+| 50% | probing the audience with 1.8 billion array values, and intersecting bitsets |
+| 20% | listing names and finding each one's record again |
+| 30% | seeking 67 million containers, merging, and the rest |
+
+So walking the files in order could save a fifth, and only not reading most tags can save more.
+
+| Option | Verdict |
+|---|---|
+| Stored sizes per tag as upper bounds | A format change, and a sum over all tags and ranges before anything is pruned |
+| Local top lists, then the threshold algorithm | Each range still counts every tag to find its list |
+| Each range omits the tags below 1/(4 top) of its audience; a second pass counts the candidates | Chosen |
+
+A container's length bounds its count, so a range finds most small tags from their directories alone. It reports the largest
+bound that it omitted. Their sum is what any total may lack, so a tag is a candidate if it is within that error of the
+twentieth total. Both passes read the same pins. If the error reaches the twentieth total, the second pass counts every tag,
+and the breakdown costs up to twice as much as without pruning. That takes an audience in which the twentieth tag holds under
+1.25% of the users. An audience of a few thousand users per range gains little, since most tags are larger than its threshold.
+
+With pruning it took 0.61, 0.36 and 0.34 s (commit ee3468a) and 0.45, 0.31 and 0.29 s (fd60aef, on another machine).
+What is left is mostly the walk over the names and directories.
+
 ## Export
 
 Text pins one range at a time and fetches it in blocks of 136 KiB, one block ahead of the encoder. A dense range of 2^20
@@ -37,7 +65,8 @@ The 64-bit Roaring format puts the number of buckets first, and each bucket's ca
 | Pin all ranges, read a summary of 8 bytes per chunk, then the data | Chosen |
 
 It costs three evaluations of the audience (count, summary, data), and a fourth for more than 16,384 chunks, where the
-summary is not kept. The encoder compares each chunk with the summary. So a range that was pinned again at a newer
+summary is not kept. An export that fits one block, as each part of the official clients does, derives the summary from
+that block. The encoder compares each chunk with the summary. So a range that was pinned again at a newer
 version is fine if its cardinalities are the same, and otherwise the stream fails; it is never malformed.
 
 ## Measured
