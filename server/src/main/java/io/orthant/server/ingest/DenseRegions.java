@@ -21,6 +21,9 @@ public final class DenseRegions {
     /** Bounds the memory for hashed IDs, which have no dense region anyway. */
     private static final int MAX_BUCKET_COUNT = 1 << 15;
 
+    /** A chunk's entry in a segment file. For sparse tags it outweighs the IDs, and ranges cut without it are too large. */
+    private static final int BYTES_PER_CHUNK = Integer.BYTES;
+
     /** A bucket with less holds outliers. */
     private static final int MIN_BUCKET_BYTES = 256;
 
@@ -67,7 +70,8 @@ public final class DenseRegions {
                     bucket = findBucket(key);
                 }
                 if (bucket != null) {
-                    int byteCount = Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
+                    int byteCount = BYTES_PER_CHUNK
+                            + Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
                     bucket.include(baseId, baseId + (IdSet.CHUNK_SIZE - 1), byteCount);
                     unannouncedBytes += byteCount;
                 }
