@@ -4,6 +4,7 @@ import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
+import io.orthant.bitmap.storage.MappedContainer;
 import io.orthant.bitmap.storage.TagChunk;
 import io.orthant.bitmap.storage.TagCursor;
 
@@ -23,26 +24,27 @@ final class UnionClause {
     /** Copying a longer array costs more than the end of a loop of its own. */
     private static final int MAX_CONCATENATED_COUNT = 100;
 
-    // The fields of a row. The addresses of bitsets follow them, and the other entries fill the row from its end.
+    // The fields of a row. The addresses of bitsets follow them. The other entries fill the row from its end: each is a
+    // MappedContainer, or the complement of the index of a tag to load again.
     private static final int MAX_CARDINALITY = 0;
     private static final int VALUE_COUNT = 1;
     private static final int BITSET_COUNT = 2;
     private static final int OTHER_COUNT = 3;
     private static final int BITSETS = 4;
-    /** Another entry is an array's address above its length, or the complement of the index of a tag to load again. */
-    private static final int LENGTH_BITS = 13;
 
     private final Workspace workspace;
     private final Scratch scratch;
     private final Operands operands;
     private final int rowLength;
     private final int firstRow;
-    /** 0 if the workspace had no block left. */
     private final long lists;
+    /** 0 if the workspace had no block left for the lists. */
+    private final int listCapacity;
 
     private long windowStart = -TagCursor.WINDOW_CHUNKS;
     private long chunkIndex;
     private int row;
+    private long list;
     private long nodeResults;
 
     /** After {@link #load}: an upper bound of the cardinality, {@link Bitsets#BITS} unless all operands are lists. */
@@ -55,6 +57,7 @@ final class UnionClause {
         rowLength = BITSETS + operands.tags.length;
         firstRow = workspace.allocateTable(rowLength * TagCursor.WINDOW_CHUNKS);
         lists = operands.tags.length == 0 ? 0 : workspace.acquireWindowBlock();
+        listCapacity = lists == 0 ? 0 : LIST_CAPACITY;
     }
 
     /** Moves to a chunk and returns {@link #maxCardinality}. */
@@ -63,7 +66,9 @@ final class UnionClause {
         if (Long.compareUnsigned(chunkIndex - windowStart, TagCursor.WINDOW_CHUNKS) >= 0) {
             fillTable();
         }
-        row = firstRow + (int) (chunkIndex - windowStart) * rowLength;
+        int offset = (int) (chunkIndex - windowStart);
+        row = firstRow + offset * rowLength;
+        list = locateList(offset);
         maxCardinality = operands.loadNodes(chunkIndex) > 0
                 ? Bitsets.BITS
                 : (int) Math.min(workspace.table[row + MAX_CARDINALITY], Bitsets.BITS);
@@ -88,15 +93,15 @@ final class UnionClause {
         long[] table = workspace.table;
         int count = (int) table[row + VALUE_COUNT];
         if (count > 0) {
-            ValueLists.copy(values, 0, locateList(chunkIndex), count);
+            ValueLists.copy(values, 0, list, count);
         }
         for (int index = findFirstOther(); index < row + rowLength; index++) {
             long entry = table[index];
             if (entry < 0) {
                 count = loadTag(entry).appendValues(values, count);
             } else {
-                ValueLists.copy(values, count, entry >>> LENGTH_BITS, getLength(entry));
-                count += getLength(entry);
+                ValueLists.copy(values, count, MappedContainer.getAddress(entry), MappedContainer.getLength(entry));
+                count += MappedContainer.getLength(entry);
             }
         }
         return count;
@@ -113,13 +118,19 @@ final class UnionClause {
             long entry = table[index];
             if (entry < 0) {
                 loadTag(entry).addCandidatesTo(members, candidates, count);
-            } else if (getLength(entry) > count * TagChunk.SEARCH_RATIO) {
-                ValueLists.search(members, entry >>> LENGTH_BITS, getLength(entry), candidates, count);
+            } else if (MappedContainer.isArray(entry)
+                    && MappedContainer.getLength(entry) > count * TagChunk.SEARCH_RATIO) {
+                ValueLists.search(
+                        members,
+                        MappedContainer.getAddress(entry),
+                        MappedContainer.getLength(entry),
+                        candidates,
+                        count);
             } else {
-                ValueLists.scatter(members, entry >>> LENGTH_BITS, getLength(entry));
+                MappedContainer.addTo(entry, members);
             }
         }
-        ValueLists.scatter(members, locateList(chunkIndex), (int) table[row + VALUE_COUNT]);
+        ValueLists.scatter(members, list, (int) table[row + VALUE_COUNT]);
         operands.addNodesTo(members, scratch);
     }
 
@@ -165,12 +176,12 @@ final class UnionClause {
 
     private void addListsAndOthersTo(long bitset) {
         long[] table = workspace.table;
-        ValueLists.scatter(bitset, locateList(chunkIndex), (int) table[row + VALUE_COUNT]);
+        ValueLists.scatter(bitset, list, (int) table[row + VALUE_COUNT]);
         boolean hasEditedBitsets = false;
         for (int index = findFirstOther(); index < row + rowLength; index++) {
             long entry = table[index];
             if (entry >= 0) {
-                ValueLists.scatter(bitset, entry >>> LENGTH_BITS, getLength(entry));
+                MappedContainer.addTo(entry, bitset);
             } else if (loadTag(entry).getMappedBitset() == 0) {
                 loadTag(entry).addTo(bitset);
             } else {
@@ -196,56 +207,74 @@ final class UnionClause {
                 table[firstRow + offset * rowLength + field] = 0;
             }
         }
+        long[] containers = workspace.containers;
         for (int tagIndex = 0; tagIndex < operands.tags.length; tagIndex++) {
             TagCursor tag = operands.tags[tagIndex];
-            long first = tag.findNextChunk(windowStart);
-            long end = Math.min(windowStart + TagCursor.WINDOW_CHUNKS, tag.getLastChunk() + 1);
-            for (long chunk = first; chunk < end; chunk++) {
-                if (tag.load(chunk) > 0) {
-                    addEntry(table, tag, tagIndex, chunk);
+            if (tag.readWindow(windowStart, containers)) {
+                for (int offset = 0; offset < TagCursor.WINDOW_CHUNKS; offset++) {
+                    if (containers[offset] != 0) {
+                        addContainer(table, offset, containers[offset]);
+                    }
                 }
+            } else {
+                addLayers(table, tag, tagIndex);
             }
         }
     }
 
-    private void addEntry(long[] table, TagCursor tag, int tagIndex, long chunk) {
-        int start = firstRow + (int) (chunk - windowStart) * rowLength;
-        int cardinality = tag.getMaxCardinality();
-        int valueCount = (int) table[start + VALUE_COUNT];
-
-        long array = tag.getMappedArray();
-        if ((array == 0 || cardinality <= MAX_CONCATENATED_COUNT)
-                && valueCount + cardinality <= LIST_CAPACITY
-                && lists != 0) {
-            table[start + VALUE_COUNT] = tag.isConcatenation()
-                    ? tag.appendLists(locateList(chunk), valueCount)
-                    : tag.appendValues(locateList(chunk), valueCount);
-            // Removes may leave nothing, and a row with a positive bound must have an operand for the pass.
-            cardinality = (int) table[start + VALUE_COUNT] - valueCount;
-        } else if (tag.getMappedBitset() != 0 && !tag.hasEdits()) {
-            table[start + BITSETS + (int) table[start + BITSET_COUNT]++] = tag.getMappedBitset();
-        } else {
-            table[start + rowLength - (int) ++table[start + OTHER_COUNT]] =
-                    array == 0 ? ~tagIndex : array << LENGTH_BITS | cardinality;
+    private void addLayers(long[] table, TagCursor tag, int tagIndex) {
+        long end = Math.min(windowStart + TagCursor.WINDOW_CHUNKS, tag.getLastChunk() + 1);
+        for (long chunk = tag.findNextChunk(windowStart); chunk < end; chunk++) {
+            int cardinality = tag.load(chunk);
+            if (cardinality == 0) {
+                continue;
+            }
+            int offset = (int) (chunk - windowStart);
+            int start = firstRow + offset * rowLength;
+            int valueCount = (int) table[start + VALUE_COUNT];
+            long container = tag.getMappedContainer();
+            if (container != 0) {
+                addContainer(table, offset, container);
+            } else if (valueCount + cardinality <= listCapacity) {
+                table[start + VALUE_COUNT] = tag.isConcatenation()
+                        ? tag.appendLists(locateList(offset), valueCount)
+                        : tag.appendValues(locateList(offset), valueCount);
+                // Removes may leave nothing, and a row with a positive bound must have an operand for the pass.
+                table[start + MAX_CARDINALITY] += table[start + VALUE_COUNT] - valueCount;
+            } else {
+                table[start + rowLength - (int) ++table[start + OTHER_COUNT]] = ~tagIndex;
+                table[start + MAX_CARDINALITY] += cardinality;
+            }
         }
-        table[start + MAX_CARDINALITY] += cardinality;
+    }
+
+    private void addContainer(long[] table, int offset, long container) {
+        int start = firstRow + offset * rowLength;
+        int length = MappedContainer.getLength(container);
+        int valueCount = (int) table[start + VALUE_COUNT];
+        boolean isArray = MappedContainer.isArray(container);
+        table[start + MAX_CARDINALITY] += isArray ? length : Bitsets.BITS;
+        if (isArray && length <= MAX_CONCATENATED_COUNT && valueCount + length <= listCapacity) {
+            ValueLists.copy(locateList(offset), valueCount, MappedContainer.getAddress(container), length);
+            table[start + VALUE_COUNT] += length;
+        } else if (MappedContainer.isBitset(container)) {
+            table[start + BITSETS + (int) table[start + BITSET_COUNT]++] = MappedContainer.getAddress(container);
+        } else {
+            table[start + rowLength - (int) ++table[start + OTHER_COUNT]] = container;
+        }
     }
 
     private int findFirstOther() {
         return row + rowLength - (int) workspace.table[row + OTHER_COUNT];
     }
 
-    private long locateList(long chunk) {
-        return lists + (chunk - windowStart) * LIST_BYTES;
+    private long locateList(int offset) {
+        return lists + (long) offset * LIST_BYTES;
     }
 
     private TagCursor loadTag(long entry) {
         TagCursor tag = operands.tags[(int) ~entry];
         tag.load(chunkIndex);
         return tag;
-    }
-
-    private static int getLength(long entry) {
-        return (int) entry & (1 << LENGTH_BITS) - 1;
     }
 }

@@ -37,6 +37,7 @@ final class Workspace implements AutoCloseable {
     private static final int POOLED_TABLE_LENGTH = 1 << 14;
 
     final Scratch scratch = new Scratch();
+    final long[] containers = new long[TagCursor.WINDOW_CHUNKS];
     final FusedPass pass = new FusedPass();
     final BitsetUnion union = new BitsetUnion();
     final BitsetLoader loader = new BitsetLoader();

@@ -125,8 +125,9 @@ public final class Bitsets {
         long lastAddress = bitset + (long) (last >>> 6) * Long.BYTES;
         long bits = Memory.getLong(address) | -1L << first;
         long oldLastWord = Memory.getLong(lastAddress);
-        for (; address < lastAddress; address += Long.BYTES) {
+        for (int count = (last >>> 6) - (first >>> 6); count > 0; count--) {
             Memory.putLong(address, bits);
+            address += Long.BYTES;
             bits = -1L;
         }
         Memory.putLong(lastAddress, oldLastWord | (bits & -1L >>> ~last));

@@ -162,6 +162,15 @@ final class CachedTag {
         return getCapacity(entry) == Containers.BITSET_LENGTH;
     }
 
+    /** See {@link TagCursor#readWindow}. */
+    void readWindow(long from, long[] containers) {
+        for (int index = 0; index < containers.length; index++) {
+            long entry = getEntry(from + index);
+            int encoding = isBitset(entry) ? Containers.BITSET : Containers.ARRAY;
+            containers[index] = MappedContainer.pack(encoding, getPayloadAddress(entry), getLength(entry));
+        }
+    }
+
     long findNextChunk(long from) {
         return from - firstChunk < chunkCount ? Math.max(from, firstChunk) : TagCursor.NO_CHUNK;
     }

@@ -171,6 +171,18 @@ final class FileCursor extends LayerCursor {
         return Memory.touch(address, byteCount);
     }
 
+    /** See {@link TagCursor#readWindow}. */
+    boolean readWindow(long from, long[] containers) {
+        for (int index = 0; index < containers.length; index++) {
+            boolean isPresent = seek(from + index);
+            if (isPresent && encoding == NO_CONTAINER) {
+                return false;
+            }
+            containers[index] = isPresent ? MappedContainer.pack(encoding, payload, length) : 0;
+        }
+        return true;
+    }
+
     /** Returns the extents of the open record. */
     Extents locateRecord() {
         boolean hasBitset = false;

@@ -58,13 +58,9 @@ public abstract sealed class TagChunk permits TagCursor {
         return isBitset() ? payload : 0;
     }
 
-    /** Returns the address of the chunk's {@link #getMaxCardinality} members, or 0 unless they are one array outside the heap. */
-    public long getMappedArray() {
-        return encoding == Containers.ARRAY && (editLayers | maskingLayers) == 0 ? payload : 0;
-    }
-
-    public boolean hasEdits() {
-        return editLayers != 0;
+    /** Returns the non-empty chunk as a {@link MappedContainer}, or 0 if it has edits or is on the heap. */
+    public long getMappedContainer() {
+        return (editLayers | maskingLayers) == 0 && payload != 0 ? MappedContainer.pack(encoding, payload, length) : 0;
     }
 
     /** Returns whether the chunk is a concatenation of lists, to which {@link #appendLists} applies. */

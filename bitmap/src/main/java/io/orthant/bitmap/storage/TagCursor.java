@@ -73,7 +73,6 @@ public final class TagCursor extends TagChunk {
         CachedTag tag = newVersion.isLayered() ? cache.findTag(newVersion, key) : null;
         if (tag != null && tag.tryAcquire(newVersion, key, changes, scratch)) {
             cached = tag;
-            lastChunk = newVersion.getInterval().lastId() >>> IdInterval.CHUNK_BITS;
         } else {
             open(newVersion, key);
             // A copy of a single file's record would be no faster.
@@ -162,7 +161,25 @@ public final class TagCursor extends TagChunk {
         return maxCardinality;
     }
 
-    /** Returns the last chunk of the version's interval. */
+    /**
+     * Sets each of {@code containers} to the {@link MappedContainer} of a chunk from {@code from} on, or to 0. Returns false
+     * if the chunks must be loaded one by one instead. Unloads the chunk.
+     */
+    public boolean readWindow(long from, long[] containers) {
+        chunkIndex = -1;
+        if (cached != null) {
+            cached.readWindow(from, containers);
+            return true;
+        }
+        return Integer.bitCount(tagLayers) == 1
+                && deletingLayers == 0
+                && from >= firstChunk
+                && from + containers.length - 1 <= lastChunk
+                && cursors[getLowest(tagLayers)] instanceof FileCursor file
+                && file.readWindow(from, containers);
+    }
+
+    /** Returns the last chunk of the version's interval, unless {@link #readWindow} succeeds. */
     public long getLastChunk() {
         return lastChunk;
     }
