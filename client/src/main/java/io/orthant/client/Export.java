@@ -16,6 +16,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.roaringbitmap.longlong.LongIterator;
@@ -27,7 +29,10 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  */
 public final class Export {
     /** Parts travel as bitmaps of about 128 KiB, so eight in flight keep the consuming thread busy. */
-    private static final int WINDOW_PARTS = 8;
+    private static final int MAX_WINDOW_PARTS = 8;
+
+    /** A part that takes this long has waited for a node that yields to counts; more requests would only queue there. */
+    private static final long SLOW_PART_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** The timeout limits a node's wait for the range. The transfer and retries after 429 get this multiple of it. */
     private static final int TRANSFER_TIMEOUT_FACTOR = 12;
@@ -108,6 +113,9 @@ public final class Export {
         private final Iterator<ExportPlan.Part> remaining = plan.parts().iterator();
         private final Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
 
+        /** Starts small, so that hundreds of exports do not open thousands of connections at once. */
+        private final AtomicInteger windowSize = new AtomicInteger(1);
+
         @Override
         public boolean hasNext() {
             return remaining.hasNext() || !window.isEmpty();
@@ -115,8 +123,10 @@ public final class Export {
 
         @Override
         public Roaring64NavigableMap next() {
-            while (window.size() < WINDOW_PARTS && remaining.hasNext()) {
-                window.add(fetch(remaining.next()));
+            while (window.size() < windowSize.get() && remaining.hasNext()) {
+                long startNanos = System.nanoTime();
+                window.add(fetch(remaining.next())
+                        .whenComplete((body, failure) -> resizeWindow(System.nanoTime() - startNanos)));
             }
             byte[] body = Dispatcher.await(window.remove());
             Roaring64NavigableMap part = new Roaring64NavigableMap();
@@ -126,6 +136,11 @@ public final class Export {
                 throw new OrthantException(ErrorCode.INTERNAL, "the response is not a portable Roaring bitmap", e);
             }
             return part;
+        }
+
+        private void resizeWindow(long partNanos) {
+            windowSize.updateAndGet(
+                    size -> partNanos < SLOW_PART_NANOS ? Math.min(MAX_WINDOW_PARTS, size + 1) : Math.max(1, size / 2));
         }
     }
 }

@@ -48,14 +48,17 @@ final class NodeProcesses {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(MARKER + dataDirectory);
+        String heapSize = heap != null ? heap : computeDefaultHeap(nodeCount);
+        boolean isSmallHeap = heapSize.matches("[0-9]{1,3}[mM]");
         try (InputStream options =
                 Objects.requireNonNull(NodeProcesses.class.getResourceAsStream("/server-jvm.options"))) {
             new String(options.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
+                    .map(line -> isSmallHeap ? line.replaceFirst("^small-heap ", "") : line)
                     .filter(line -> line.startsWith("-"))
                     .forEach(command::add);
         }
-        command.add("-Xmx" + (heap != null ? heap : computeDefaultHeap(nodeCount)));
+        command.add("-Xmx" + heapSize);
         if (heap != null) {
             command.add("-Xms" + heap);
         }

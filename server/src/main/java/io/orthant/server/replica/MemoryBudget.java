@@ -19,6 +19,9 @@ final class MemoryBudget {
     /** Even the smallest heap remembers 50,000 producers. */
     private static final long MIN_PRODUCER_BYTES = 8 << 20;
 
+    /** Each checkpoint rewrites a delta file, so half of this doubled their CPU time (journal/bulk-pacing.md). */
+    private static final long SMALL_HEAP_CHECKPOINT_BYTES = 64 << 20;
+
     private final long heapBytes;
     private final long producerLimitBytes;
     private final DeltaBudget deltaBudget;
@@ -39,7 +42,7 @@ final class MemoryBudget {
 
     /** The usage above which checkpoints run. A restart replays this much. */
     long getCheckpointThreshold() {
-        return heapBytes / 16;
+        return Math.max(heapBytes / 16, Math.min(heapBytes / 8, SMALL_HEAP_CHECKPOINT_BYTES));
     }
 
     /** The size of the checkpointed entries that are kept for lagging members. */

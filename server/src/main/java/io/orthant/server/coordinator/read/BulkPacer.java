@@ -22,7 +22,7 @@ public final class BulkPacer {
     /** The kinds that have waiting steps get equal shares of the rate. */
     public enum Kind {
         /** Its wait counts against the client's query timeout. */
-        EXPORT_PLAN(SECONDS.toNanos(1)),
+        EXPORT_PLAN(SECONDS.toNanos(2)),
         EXPORT_START(MAX_WAIT_NANOS),
         /** A later block of a stream, which would otherwise queue behind all new requests each time. */
         EXPORT_BLOCK(MAX_WAIT_NANOS),
@@ -48,7 +48,7 @@ public final class BulkPacer {
     private static final double GROWTH_FACTOR = 1.15;
 
     /** Keeps bulk work going while counts are slow for another reason. On small VMs a step costs several times its estimate. */
-    static final double MIN_CORES_PER_WORKER = 0.015;
+    static final double MIN_CORES_PER_WORKER = 0.01;
 
     /** Unused rate is not kept above this, or twice the used one, so hundreds of exports cannot start at once. */
     private static final double START_CORES_PER_WORKER = 2 * MIN_CORES_PER_WORKER;
@@ -72,6 +72,15 @@ public final class BulkPacer {
 
         /** The virtual time of start-time fair queueing. */
         long servedNanos;
+
+        long lastStartNanos;
+
+        /** Spreads the steps evenly up to the last deadline; those of a burst would otherwise expire as a burst. */
+        long getForcedStartNanos() {
+            long spanNanos = steps.getLast().deadlineNanos() - lastStartNanos;
+            return lastStartNanos
+                    + Math.min(spanNanos / steps.size(), steps.getFirst().deadlineNanos() - lastStartNanos);
+        }
     }
 
     private final EventLoop loop;
@@ -119,6 +128,7 @@ public final class BulkPacer {
         StepQueue queue = queues.get(kind.ordinal());
         if (queue.steps.isEmpty()) {
             queue.servedNanos = Math.max(queue.servedNanos, servedNanos);
+            queue.lastStartNanos = loop.getNanoTime();
         }
         queue.steps.add(new Step(costNanos, loop.getNanoTime() + kind.maxWaitNanos, task));
         startDueSteps();
@@ -161,10 +171,11 @@ public final class BulkPacer {
                 Math.max((double) MIN_BURST_COST_NANOS, (double) MAX_TIMER_NANOS * cores));
         lastRefillNanos = now;
         for (StepQueue queue = findDueQueue(now); queue != null; queue = findDueQueue(now)) {
+            queue.lastStartNanos = now - Math.max(0, now - queue.getForcedStartNanos());
             Step step = queue.steps.remove();
             servedNanos = Math.max(servedNanos, queue.servedNanos);
             queue.servedNanos += step.costNanos();
-            // An overdue step adds no debt, which could otherwise grow without bound.
+            // A forced step adds no debt, which could otherwise grow without bound.
             budgetNanos -= budgetNanos < 0 ? 0 : (double) step.costNanos();
             startedCostNanos += step.costNanos();
             loop.execute(step.task());
@@ -179,7 +190,7 @@ public final class BulkPacer {
         return queues.stream()
                 .filter(queue -> !queue.steps.isEmpty()
                         && (budgetNanos >= 0
-                                || now - queue.steps.getFirst().deadlineNanos() >= 0
+                                || now - queue.getForcedStartNanos() >= 0
                                 || queue.steps.size() > MAX_WAITING_COUNT))
                 .min(Comparator.comparingLong(queue -> queue.servedNanos))
                 .orElse(null);

@@ -27,6 +27,9 @@ final class Export implements ExportStream {
     /** The CPU time of a dense block on all threads, from the request to the socket. */
     static final long BLOCK_COST_NANOS = 1_000_000;
 
+    /** A block of the summary is evaluated, but neither transferred nor encoded. */
+    private static final long SUMMARY_COST_NANOS = BLOCK_COST_NANOS / 4;
+
     private final ReadContext context;
     private final BulkPacer pacer;
     private final PinnedAudience audience;
@@ -162,7 +165,8 @@ final class Export implements ExportStream {
     /** The first block was paced with the opening request. The timeout of a block starts after its wait. */
     private CompletableFuture<Response.@Nullable IdBlock> readFrom(PinnedAudience.Cursor cursor) {
         CompletableFuture<Void> turn = cursor.isAtLaterBlock()
-                ? pacer.awaitTurn(BulkPacer.Kind.EXPORT_BLOCK, BLOCK_COST_NANOS)
+                ? pacer.awaitTurn(
+                        BulkPacer.Kind.EXPORT_BLOCK, cursor.equals(idCursor) ? BLOCK_COST_NANOS : SUMMARY_COST_NANOS)
                 : CompletableFuture.completedFuture(null);
         return turn.thenCompose(_ -> cursor.readBlock(
                 Integer.MAX_VALUE, context.withTimeout(context.options().getTimeoutNanos())));

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class BulkPacerTest {
     private static final long MILLISECOND = MILLISECONDS.toNanos(1);
-    private static final int WORKER_COUNT = 7;
+    private static final int WORKER_COUNT = 10;
     private static final int MIN_STEPS_PER_SECOND = (int) (BulkPacer.MIN_CORES_PER_WORKER * WORKER_COUNT * 1_000);
 
     private final Simulation simulation = new Simulation(1, new RecordCodec(List.of()));
@@ -38,14 +39,14 @@ class BulkPacerTest {
     @Test
     void keepsTheMinimumRateWhileCountsAreSlow() {
         startCounts(2 * BulkPacer.SLOW_COUNT_NANOS);
-        submitSteps(Kind.EXPORT_START, 1_000, MILLISECOND);
+        submitSteps(Kind.EXPORT_START, 200, MILLISECOND);
         assertThat(measureRate(Kind.EXPORT_START)).isBetween(MIN_STEPS_PER_SECOND, 3 * MIN_STEPS_PER_SECOND / 2);
     }
 
     @Test
     void startsSlowlyGrowsWhileCountsAreFastAndFallsQuickly() {
         startCounts(MILLISECOND);
-        submitSteps(Kind.EXPORT_START, 4_000, MILLISECOND);
+        keepStepsWaiting(Kind.EXPORT_START, MILLISECOND);
         assertThat(measureRate(Kind.EXPORT_START)).isBetween(200, 500);
         assertThat(measureRate(Kind.EXPORT_START)).isBetween(1_000, 2_000);
         countLatencyNanos = 2 * BulkPacer.SLOW_COUNT_NANOS;
@@ -73,18 +74,21 @@ class BulkPacerTest {
     @Test
     void sharesTheRateBetweenKindsByCost() {
         startCounts(2 * BulkPacer.SLOW_COUNT_NANOS);
-        submitSteps(Kind.EXPORT_START, 1_000, MILLISECOND);
+        keepStepsWaiting(Kind.EXPORT_START, MILLISECOND);
         simulation.runFor(Duration.ofSeconds(1));
-        submitSteps(Kind.IMPORT_BATCH, 100, 5 * MILLISECOND);
+        keepStepsWaiting(Kind.IMPORT_BATCH, 5 * MILLISECOND);
         assertThat(measureRate(Kind.EXPORT_START)).isCloseTo(MIN_STEPS_PER_SECOND / 2, withinPercentage(15));
         assertThat(measureRate(Kind.IMPORT_BATCH)).isCloseTo(MIN_STEPS_PER_SECOND / 2 / 5, withinPercentage(15));
     }
 
     @Test
-    void boundsTheWaitInOverload() {
+    void spreadsABurstOverTheMaximumWait() {
         startCounts(2 * BulkPacer.SLOW_COUNT_NANOS);
         submitSteps(Kind.EXPORT_START, 1_000, MILLISECOND);
-        simulation.runFor(Duration.ofNanos(BulkPacer.MAX_WAIT_NANOS).plusMillis(100));
+        for (long second = 0; second < NANOSECONDS.toSeconds(BulkPacer.MAX_WAIT_NANOS); second++) {
+            assertThat(measureRate(Kind.EXPORT_START)).isBetween(150, 350);
+        }
+        simulation.runFor(Duration.ofMillis(100));
         assertThat(startedCounts[Kind.EXPORT_START.ordinal()]).isEqualTo(1_000);
     }
 
@@ -141,6 +145,13 @@ class BulkPacerTest {
     private void submitSteps(Kind kind, int stepCount, long costNanos) {
         loop.execute(() -> IntStream.range(0, stepCount)
                 .forEach(_ -> pacer.submitStep(kind, costNanos, () -> startedCounts[kind.ordinal()]++)));
+    }
+
+    private void keepStepsWaiting(Kind kind, long costNanos) {
+        loop.execute(() -> pacer.submitStep(kind, costNanos, () -> {
+            startedCounts[kind.ordinal()]++;
+            keepStepsWaiting(kind, costNanos);
+        }));
     }
 
     /** Returns the steps that start in the next second. */
