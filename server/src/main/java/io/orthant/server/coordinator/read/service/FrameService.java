@@ -35,6 +35,12 @@ public final class FrameService {
      */
     private static final long FOLLOWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /**
+     * The CPU time of a delegate per request, in the event loop and the kernel, rounded up because every count waits for
+     * that loop. See journal/backlogs.md.
+     */
+    private static final long DELEGATION_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
     private record Assignment(LocalReplica replica, long minimumIndex) {}
 
     private final Environment environment;
@@ -59,6 +65,11 @@ public final class FrameService {
         this.replicas = replicas;
         this.pins = pins;
         load = new WorkerLoad(environment);
+    }
+
+    /** Reports a delegated request as load, so that other replicas evaluate the ranges of a busy delegate. */
+    public void recordDelegation() {
+        load.addBusyTime(DELEGATION_COST_NANOS);
     }
 
     public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {
