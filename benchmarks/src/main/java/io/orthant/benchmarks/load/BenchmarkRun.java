@@ -44,6 +44,7 @@ public final class BenchmarkRun {
     private record Ledger(Dataset dataset, long appliedCount, long reservedCount) {}
 
     private final OrthantClient client;
+    private final OrthantClient listingClient;
     private final ClientGroup group;
     private final RunLedger ledger;
     private final DataGenerator data;
@@ -56,9 +57,19 @@ public final class BenchmarkRun {
 
     /** {@code seed} selects the queries and the arrival times; client 0's is used. */
     public BenchmarkRun(OrthantClient client, ClientGroup group, long seed) throws IOException {
+        this(client, client, group, seed);
+    }
+
+    /**
+     * {@code listingClient} lists tags. A node connects to all others for that, so in a large cluster it should have one
+     * URL.
+     */
+    public BenchmarkRun(OrthantClient client, OrthantClient listingClient, ClientGroup group, long seed)
+            throws IOException {
         this.client = client;
+        this.listingClient = listingClient;
         this.group = group;
-        ledger = new RunLedger(client);
+        ledger = new RunLedger(listingClient);
         Dataset dataset = ledger.findDataset();
         if (dataset == null) {
             throw new IllegalArgumentException("the cluster holds no benchmark data; run 'orthant bench load' first");
@@ -141,7 +152,7 @@ public final class BenchmarkRun {
         Map<Integer, Long> tagSizes = new HashMap<>();
         if (group.isFirst()) {
             ledger.recordAppliedCount(requestCount);
-            Map<String, Long> sizes = TagSizes.listSizes(client, Dataset.TAG_PREFIX);
+            Map<String, Long> sizes = TagSizes.listSizes(listingClient, Dataset.TAG_PREFIX);
             for (int rank = 1; rank <= data.getDataset().tagCount(); rank++) {
                 tagSizes.put(rank, sizes.getOrDefault(Dataset.getTagName(rank), -1L));
             }

@@ -14,8 +14,11 @@ import java.util.stream.DoubleStream;
 
 /** Samples each node's metrics during a measurement. */
 final class NodeMonitor {
-    /** Frequent enough to see the heap's sawtooth, and still only 200 requests per second for 1,000 nodes. */
-    private static final double PERIOD_SECONDS = 5;
+    /** Frequent enough to see the heap's sawtooth. */
+    private static final double MIN_PERIOD_SECONDS = 5;
+
+    /** Every count waits for every node, so in a large cluster the sum of all requests for metrics would delay it. */
+    private static final double MAX_REQUESTS_PER_SECOND = 20;
 
     private static final Pattern CPU_NANOS = compileMetric("process_cpu_time_ns_total");
     private static final Pattern HEAP_BYTES = compileMetric("jvm_memory_used_bytes(?=\\{area=\"heap\")");
@@ -44,7 +47,8 @@ final class NodeMonitor {
 
     /** Returns after the duration. A node that answered fewer than two requests is left out. */
     List<NodeUsage> measureUsage(long startNanos, double durationSeconds) {
-        int periodCount = (int) Math.ceil(durationSeconds / PERIOD_SECONDS);
+        int periodCount =
+                (int) Math.ceil(durationSeconds / Math.max(MIN_PERIOD_SECONDS, nodes.size() / MAX_REQUESTS_PER_SECOND));
         List<CompletableFuture<?>> requests = new ArrayList<>();
         for (int period = 0; period <= periodCount; period++) {
             for (int index = 0; index < nodes.size(); index++) {

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Reads the sizes of all tags with a prefix. */
 final class TagSizes {
-    private static final int PAGE_SIZE = 1_000;
+    private static final int PAGE_SIZE = 10_000;
 
     private TagSizes() {}
 

@@ -63,7 +63,7 @@ final class BenchLocalCommand implements Callable<Integer> {
             if (isBulk) {
                 return new BulkBenchmark(client, output).measureOperations() == 0 ? 0 : 1;
             }
-            return run.runBenchmark(client, group, dataset.profile.getCountsPerSecond(), output);
+            return run.runBenchmark(client, client, group, dataset.profile.getCountsPerSecond(), output);
         }
     }
 }

@@ -27,9 +27,11 @@ final class BenchRunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect();
+                OrthantClient listingClient = connection.connectToFirstNode();
                 ClientGroup group = groupOptions.joinGroup()) {
             return run.runBenchmark(
                     client,
+                    listingClient,
                     group,
                     Profile.LOCAL.getCountsPerSecond(),
                     spec.commandLine().getOut());

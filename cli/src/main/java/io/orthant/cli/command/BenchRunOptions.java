@@ -77,7 +77,12 @@ final class BenchRunOptions {
     Path outputFile;
 
     /** Returns the exit code: 1 if an answer was wrong. */
-    int runBenchmark(OrthantClient client, ClientGroup group, double defaultCountsPerSecond, PrintWriter output)
+    int runBenchmark(
+            OrthantClient client,
+            OrthantClient listingClient,
+            ClientGroup group,
+            double defaultCountsPerSecond,
+            PrintWriter output)
             throws IOException {
         List<LoadSettings> steps = IntStream.range(0, Math.max(1, Math.max(countRates.size(), updateRates.size())))
                 .mapToObj(index -> new LoadSettings(
@@ -95,7 +100,7 @@ final class BenchRunOptions {
         }
         PrintWriter firstClientOutput = group.isFirst() ? output : new PrintWriter(Writer.nullWriter());
         TextReport report = new TextReport(firstClientOutput);
-        BenchmarkRun run = new BenchmarkRun(client, group, seed);
+        BenchmarkRun run = new BenchmarkRun(client, listingClient, group, seed);
         firstClientOutput.println("running with --seed " + seed);
         firstClientOutput.flush();
         if (saturatedKind == null) {

@@ -48,6 +48,11 @@ public final class ConnectionOptions {
         return createBuilder().build();
     }
 
+    /** Uses other nodes only when the first URL is late or fails. */
+    OrthantClient connectToFirstNode() {
+        return createBuilder().urls(urls.subList(0, 1)).build();
+    }
+
     public ClientBuilder createBuilder() {
         ClientBuilder builder = OrthantClient.builder().urls(urls).token(readToken());
         if (caFile != null) {
