@@ -53,7 +53,9 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
 
     /** On two cores an aggregator serves its cell of 15 nodes about every 9 ms. */
     public static Pacing forReadFrames(Workers workers) {
-        return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(600, workers)), 0, MAX_PAUSE_NANOS);
+        // At that rate the messages would take most of a single core.
+        long microsOnTwoCores = workers.getParallelism() == 1 ? 900 : 600;
+        return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(microsOnTwoCores, workers)), 0, MAX_PAUSE_NANOS);
     }
 
     /** The values were measured on two cores. They fall quickly, because a spare core takes the kernel's share. */

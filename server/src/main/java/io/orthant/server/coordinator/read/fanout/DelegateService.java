@@ -7,14 +7,18 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Coordinates the queries of other nodes, which batch here although they entered the cluster at different nodes. */
 final class DelegateService {
-    /** A delegate also evaluates and replicates, so requests may take only a small share of a two-core machine. */
-    private static final int TARGET_REQUESTS_PER_SECOND = 1_000;
+    /** A delegate also sends its own batches and replicates, so requests may take only about a fifth of a core. */
+    private static final int TARGET_REQUESTS_PER_SECOND_AND_CORE = 500;
+
+    /** Requests occupy the event loop and the kernel, so further cores do not help. */
+    private static final int MAX_USED_CORE_COUNT = 2;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -24,13 +28,16 @@ final class DelegateService {
     private final EventLoop loop;
     private final ClusterView view;
     private final Batcher batcher;
+    private final int targetRequestsPerSecond;
     private int queryCount;
     private long windowStartNanos;
     private long windowWidthSum;
     private int suggestedWidth = 1;
 
-    DelegateService(EventLoop loop, ClusterView view, Batcher batcher) {
-        this.loop = loop;
+    DelegateService(Environment environment, ClusterView view, Batcher batcher) {
+        loop = environment.loop();
+        targetRequestsPerSecond = TARGET_REQUESTS_PER_SECOND_AND_CORE
+                * Math.min(MAX_USED_CORE_COUNT, environment.workers().getParallelism());
         this.view = view;
         this.batcher = batcher;
         windowStartNanos = loop.getNanoTime();
@@ -71,7 +78,7 @@ final class DelegateService {
         if (elapsedNanos < RATE_WINDOW_NANOS) {
             return;
         }
-        double neededWidth = windowWidthSum * 1e9 / elapsedNanos / TARGET_REQUESTS_PER_SECOND;
+        double neededWidth = windowWidthSum * 1e9 / elapsedNanos / targetRequestsPerSecond;
         if (elapsedNanos > 4 * RATE_WINDOW_NANOS) {
             // This node has just become a delegate, and has no measurement yet.
             suggestedWidth = senderWidth;

@@ -8,7 +8,6 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.EventLoop;
 import java.util.List;
 
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
@@ -19,14 +18,13 @@ public final class Dispatcher {
     private final DelegateService aggregatorService;
 
     public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
-        EventLoop loop = environment.loop();
         reader = new QuorumReader(environment, view, rpc, fanOut.maxDirectNodeCount());
         Delegator forwarder = new Delegator(environment, view, rpc, reader, true, fanOut);
         Delegator tree = new Delegator(environment, view, rpc, reader, false, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
         entryBatcher = new Batcher(environment, fanOut.maxDirectNodeCount(), forwarder::startBatch);
-        forwardingService = new DelegateService(loop, view, new Batcher(environment, 0, tree::startBatch));
-        aggregatorService = new DelegateService(loop, view, new Batcher(environment, 0, reader::startBatch));
+        forwardingService = new DelegateService(environment, view, new Batcher(environment, 0, tree::startBatch));
+        aggregatorService = new DelegateService(environment, view, new Batcher(environment, 0, reader::startBatch));
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */
