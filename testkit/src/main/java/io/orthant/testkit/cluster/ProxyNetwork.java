@@ -131,7 +131,10 @@ public final class ProxyNetwork implements Closeable {
                         @Override
                         protected void initChannel(Channel target) {
                             target.pipeline()
-                                    .addLast(createForwarder(new Link(nodeId, sender.group()), target, source));
+                                    .addLast(createForwarder(
+                                            new Link(nodeId, sender.group()),
+                                            /* source= */ target,
+                                            /* target= */ source));
                         }
                     })
                     .connect(InetAddress.getLoopbackAddress(), nodePort);
