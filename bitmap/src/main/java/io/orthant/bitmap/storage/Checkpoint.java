@@ -45,26 +45,26 @@ public final class Checkpoint {
     public void writeTo(WritableByteChannel channel) throws IOException {
         SegmentWriter writer = new SegmentWriter(channel);
         Scratch scratch = new Scratch();
+        RangeVersion replaced = new RangeVersion(version.getInterval(), replacedLayers.toArray(Layer[]::new));
         boolean hasReadRetainedFiles;
         try {
-            hasReadRetainedFiles = writeRecords(writer, scratch);
+            hasReadRetainedFiles = writeRecords(writer, replaced, scratch);
             DeltaCursor changes = new DeltaCursor();
             version.cachedTags.forEach(tag -> tag.tryUpdate(version, changes, scratch));
         } catch (RuntimeException e) {
-            verifyFiles(List.of(version.layers));
+            version.verifyFiles();
             throw e;
         } finally {
             Reference.reachabilityFence(scratch);
             Reference.reachabilityFence(version);
         }
         // After reading, so that damage at any earlier time is found.
-        verifyFiles(hasReadRetainedFiles ? List.of(version.layers) : replacedLayers);
+        (hasReadRetainedFiles ? version : replaced).verifyFiles();
         writer.finish();
     }
 
     /** Returns whether the output may contain bytes of a retained file. */
-    private boolean writeRecords(SegmentWriter writer, Scratch scratch) throws IOException {
-        RangeVersion replaced = new RangeVersion(version.getInterval(), replacedLayers.toArray(Layer[]::new));
+    private boolean writeRecords(SegmentWriter writer, RangeVersion replaced, Scratch scratch) throws IOException {
         TagCursor changes = new TagCursor(scratch);
         TagCursor members = new TagCursor(scratch);
         NameMerger names = new NameMerger(replacedLayers, TagKey.of(""));
@@ -169,14 +169,6 @@ public final class Checkpoint {
         }
         if (writer.hasEntries()) {
             writer.writeRecord(TagKey.DELETED_USERS, TagState.EDITED);
-        }
-    }
-
-    private static void verifyFiles(List<Layer> layers) throws CorruptSegmentException {
-        for (Layer layer : layers) {
-            if (layer instanceof SegmentFile file) {
-                file.verify();
-            }
         }
     }
 }

@@ -81,6 +81,15 @@ public final class RangeVersion {
                 .sum();
     }
 
+    /** Compares all files with their checksums. Whoever stores what it has read calls this afterwards. */
+    public void verifyFiles() throws CorruptSegmentException {
+        for (Layer layer : layers) {
+            if (layer instanceof SegmentFile file) {
+                file.verify();
+            }
+        }
+    }
+
     /** Returns the bytes of the containers and edits that reading {@code tag} involves, for the roofline of benchmarks. */
     public long computeTagBytes(String tag) {
         TagCursor cursor = new TagCursor(new Scratch());

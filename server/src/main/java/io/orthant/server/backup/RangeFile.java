@@ -78,6 +78,7 @@ final class RangeFile {
                         output.write(batch.getBytes());
                     })
                     .writeBatches();
+            version.verifyFiles();
             output.writeInt(0);
             channel.force(true);
             String sha256 = HexFormat.of().formatHex(digest.digest());

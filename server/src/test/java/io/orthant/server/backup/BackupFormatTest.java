@@ -3,9 +3,18 @@ package io.orthant.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.storage.CorruptSegmentException;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.SegmentFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +74,30 @@ class BackupFormatTest {
                         .hasMessageContaining("is damaged");
             }
         }
+    }
+
+    @Test
+    void refusesToBackUpADamagedSegmentFile(@TempDir Path root) throws IOException {
+        RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
+        IdSet evenIds =
+                IdSet.of(LongStream.range(0, 30_000).map(index -> 2 * index).toArray());
+        store.apply(new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "a", evenIds)
+                .build());
+        Checkpoint checkpoint = store.beginCheckpoint(true);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        checkpoint.writeTo(Channels.newChannel(bytes));
+        SegmentFile segment = SegmentFile.open("segment-0", MemorySegment.ofArray(bytes.toByteArray()));
+        store.finishCheckpoint(checkpoint, segment);
+        BackupDirectory backup = new BackupDirectory(root, "a");
+        backup.createDirectory();
+        RangeFile.writeFile(backup, "intact", store.getVersion(), IdInterval.ALL, _ -> {});
+
+        // The offset lies inside the tag's bitset, so the file's structure stays valid.
+        segment.getContent().set(ValueLayout.JAVA_BYTE, 1000, (byte) 0);
+
+        assertThatThrownBy(() -> RangeFile.writeFile(backup, "damaged", store.getVersion(), IdInterval.ALL, _ -> {}))
+                .isInstanceOf(CorruptSegmentException.class);
     }
 
     @Test
