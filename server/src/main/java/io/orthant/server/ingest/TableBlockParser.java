@@ -39,6 +39,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
     private static final String NOT_UTF8 = "is not valid UTF-8; save the file as UTF-8";
+    private static final String REMOVE_OP = "remove";
+
     static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** Any number of this many digits fits a long, and needs no overflow check. */
@@ -150,6 +152,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                     + (layout.headerLineCount() == 0
                             ? ", is unexpected: without a header that names user_id, each line holds one ID"
                             : ", has no column in the header; quote values that contain the separator");
+        } else if (layout.opColumn() == TableLayout.ABSENT && rowError == null && isRemove(buffer, start, end)) {
+            rowError = "field " + (column + 1) + " is " + TagNames.describe(new String(buffer, start, end - start))
+                    + ", but without an op column the row would add; name that column op, or delete it";
         }
     }
 
@@ -163,7 +168,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         Kind kind;
         if (layout.opColumn() == TableLayout.ABSENT || op.equalsIgnoreCase("add")) {
             kind = Kind.ADD;
-        } else if (op.equalsIgnoreCase("remove")) {
+        } else if (op.equalsIgnoreCase(REMOVE_OP)) {
             kind = Kind.REMOVE;
         } else {
             throw new InvalidImportException("op is " + TagNames.describe(op) + "; expected add or remove");
@@ -228,6 +233,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                     + " export the IDs again from their source, with the column formatted as text";
         }
         throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
+    }
+
+    private static boolean isRemove(char[] buffer, int start, int end) {
+        return end - start == REMOVE_OP.length() && REMOVE_OP.equalsIgnoreCase(new String(buffer, start, end - start));
     }
 
     private static boolean isPadding(char character) {

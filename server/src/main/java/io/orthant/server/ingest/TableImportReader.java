@@ -63,7 +63,7 @@ public final class TableImportReader {
         this.sink = sink;
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
         layout = findLayout(sample, tagParameter != null);
-        // findLayout saw the start of the last header line, but not always its end.
+        // The sample may end between the header's carriage return and line feed.
         rows = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
         lineCount = layout.headerLineCount();
         skipLines(rows, lineCount);
@@ -175,8 +175,13 @@ public final class TableImportReader {
     }
 
     private static TableLayout findLayout(byte[] sample, boolean hasTagParameter) throws InvalidImportException {
-        return TableLayout.findLayout(
-                new String(sample, UTF_8).replaceFirst("^" + TableBlockParser.BYTE_ORDER_MARK + "+", ""),
-                hasTagParameter);
+        String text = new String(sample, UTF_8).replaceFirst("^" + TableBlockParser.BYTE_ORDER_MARK + "+", "");
+        TableLayout layout = TableLayout.findLayout(text, hasTagParameter);
+        // The space forms a line of its own only after a line end.
+        if (sample.length == SAMPLE_BYTES && (text + " ").lines().count() == layout.headerLineCount()) {
+            throw new InvalidImportException(
+                    layout.headerLineCount(), "the header must end within the first " + SAMPLE_BYTES + " bytes");
+        }
+        return layout;
     }
 }

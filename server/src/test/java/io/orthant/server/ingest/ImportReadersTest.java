@@ -70,6 +70,7 @@ class ImportReadersTest {
                 "2\n1\n",
                 "\uFEFF1\r\n\r\n 2",
                 "Buyers\nID\n1\n\"2\"\n",
+                "user_id,op,event\n1,add,remove\n2,add,view\n",
                 "name;user_id\nx;1\ny;2\n"
             })
     void readsIdLists(String text) throws IOException {
@@ -87,6 +88,13 @@ class ImportReadersTest {
                 Arguments.of("user_id,tag\n1\n", null, "line 2: tag name is empty"),
                 Arguments.of("user_id,tag\n1,a,b\n", null, "line 2: field 3"),
                 Arguments.of("user_id,tag,op\n1,a,delete\n", null, "line 2: op is \"delete\""),
+                Arguments.of("user_id,tag,Action\n1,a,add\n1,a,remove\n", null, "line 3: field 3 is \"remove\""),
+                Arguments.of("change,user_id\nREMOVE,1\n", "a", "line 2: field 1 is \"REMOVE\""),
+                // The sample of 32 KiB ends inside the name of the op column.
+                Arguments.of(
+                        "user_id,tag," + "x".repeat((32 << 10) - 14) + ",op\n1,a,,remove\n",
+                        null,
+                        "the header must end"),
                 Arguments.of("user_id,tag,note\n1,a,\"open\n2,a,x\n", null, "line 2: a quote is opened"),
                 Arguments.of("user_id,tag,note\n1, \"a\",\"open\n2,a,x\n", null, "line 2: a quote is opened"),
                 Arguments.of("user_id,tag\n1,\"a\"b\n", null, "line 2: malformed quoting"),
