@@ -37,8 +37,8 @@ final class ClusterBinding {
         }
     }
 
-    OffsetAndMetadata createCommit(long offset) {
-        return new OffsetAndMetadata(offset, metadata);
+    OffsetAndMetadata createCommit(OffsetAndMetadata position) {
+        return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), metadata);
     }
 
     /** Accepts offsets without this class's metadata, since an operator has set those on purpose. */

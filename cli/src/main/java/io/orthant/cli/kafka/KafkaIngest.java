@@ -215,8 +215,13 @@ public final class KafkaIngest {
                     deadLetters.appendRecord(record, String.valueOf(e.getMessage()));
                     LOGGER.warn("{}", error);
                 }
-                writer.addRecord(record.offset(), update);
+                writer.addRecord(new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""), update);
             }
+        }
+        if (invalidRecordError == null) {
+            records.nextOffsets()
+                    .forEach((partition, position) ->
+                            Objects.requireNonNull(writers.get(partition)).skipTo(position));
         }
         if (deadLetters != null) {
             deadLetters.syncEntries();
@@ -233,9 +238,9 @@ public final class KafkaIngest {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         for (TopicPartition partition : partitions) {
             PartitionWriter writer = writers.get(partition);
-            Long offset = writer == null ? null : writer.findCommittableOffset();
-            if (offset != null) {
-                offsets.put(partition, binding.createCommit(offset));
+            OffsetAndMetadata position = writer == null ? null : writer.findCommittablePosition();
+            if (position != null) {
+                offsets.put(partition, binding.createCommit(position));
             }
         }
         return offsets;

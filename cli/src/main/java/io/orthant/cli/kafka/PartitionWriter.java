@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +30,16 @@ final class PartitionWriter {
     /** The client has already retried for its whole timeout; this only prevents a spin. */
     private static final long RETRY_PAUSE_MILLIS = 500;
 
-    private static final long NO_OFFSET = -1;
-
-    /** @param update null for a record that went to the dead-letter file */
-    private record Entry(long offset, @Nullable Update update) {
+    /**
+     * A record that waits for its request.
+     *
+     * @param nextPosition what to commit after it; the leader epoch lets the next consumer detect a truncated log
+     * @param update null for skipped offsets, and for a record that went to the dead-letter file
+     */
+    private record Entry(
+            long offset,
+            OffsetAndMetadata nextPosition,
+            @Nullable Update update) {
         int getWeight() {
             return update == null ? 1 : Math.max(1, update.userIds().length);
         }
@@ -46,7 +53,8 @@ final class PartitionWriter {
     private List<Update> requestUpdates = List.of();
     private long requestLastOffset;
     private @Nullable CompletableFuture<Long> response;
-    private long acknowledgedOffset = NO_OFFSET;
+    private @Nullable OffsetAndMetadata requestNextPosition;
+    private @Nullable OffsetAndMetadata acknowledgedPosition;
     private boolean hasReportedReplay;
 
     PartitionWriter(String partitionName, String producerId, KafkaIngest.UpdateSender sender) {
@@ -55,10 +63,20 @@ final class PartitionWriter {
         this.sender = sender;
     }
 
-    void addRecord(long offset, @Nullable Update update) {
-        Entry entry = new Entry(offset, update);
+    void addRecord(OffsetAndMetadata nextPosition, @Nullable Update update) {
+        Entry entry = new Entry(nextPosition.offset() - 1, nextPosition, update);
         backlog.add(entry);
         backlogWeight += entry.getWeight();
+    }
+
+    /** Passes transaction markers and aborted records, whose expiry would otherwise look like a loss of updates. */
+    void skipTo(OffsetAndMetadata position) {
+        Entry last = backlog.pollLast();
+        if (last == null) {
+            addRecord(position, null);
+        } else {
+            backlog.add(new Entry(last.offset(), position, last.update()));
+        }
     }
 
     /** Returns about the number of pairs that wait for the next request. */
@@ -70,10 +88,10 @@ final class PartitionWriter {
         return response == null && backlog.isEmpty();
     }
 
-    /** Returns the offset to commit, or null if nothing is acknowledged yet. */
+    /** Returns the position to commit, or null if nothing is acknowledged yet. */
     @Nullable
-    Long findCommittableOffset() {
-        return acknowledgedOffset == NO_OFFSET ? null : acknowledgedOffset + 1;
+    OffsetAndMetadata findCommittablePosition() {
+        return acknowledgedPosition;
     }
 
     /**
@@ -92,7 +110,7 @@ final class PartitionWriter {
                         .thenCompose(_ -> sendRequest());
                 return 0;
             }
-            acknowledgedOffset = requestLastOffset;
+            acknowledgedPosition = requestNextPosition;
             response = null;
         }
         if (response == null && !backlog.isEmpty()) {
@@ -117,6 +135,7 @@ final class PartitionWriter {
             Entry entry = backlog.removeFirst();
             weight += entry.getWeight();
             requestLastOffset = entry.offset();
+            requestNextPosition = entry.nextPosition();
             if (entry.update() != null) {
                 requestUpdates.add(entry.update());
             }

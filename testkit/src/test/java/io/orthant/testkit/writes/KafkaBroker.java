@@ -11,14 +11,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -52,6 +58,9 @@ final class KafkaBroker implements AutoCloseable {
                         "log.dirs=" + directory.resolve("kafka"),
                         "offsets.topic.replication.factor=1",
                         "offsets.topic.num.partitions=1",
+                        "transaction.state.log.replication.factor=1",
+                        "transaction.state.log.min.isr=1",
+                        "transaction.state.log.num.partitions=1",
                         "group.initial.rebalance.delay.ms=0",
                         "group.min.session.timeout.ms=1000"));
         String clusterId = Uuid.randomUuid().toString();
@@ -92,6 +101,30 @@ final class KafkaBroker implements AutoCloseable {
         produceValue(topic, partition, "{\"op\":\"" + op + "\",\"tag\":\"" + tag + "\",\"user_ids\":[" + userId + "]}");
     }
 
+    /** Appends one record and its transaction's commit marker, which takes an offset too. */
+    void produceTransaction(String topic, String value) {
+        try (KafkaProducer<byte[], byte[]> transactional = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "transactional.id", topic),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+            transactional.initTransactions();
+            transactional.beginTransaction();
+            transactional.send(new ProducerRecord<>(topic, value.getBytes(UTF_8)));
+            transactional.commitTransaction();
+        }
+    }
+
+    /** Returns the offset after the last finished transaction. */
+    long getStableOffset(TopicPartition partition) {
+        return admin.listOffsets(
+                        Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                .partitionResult(partition)
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .offset();
+    }
+
     void flushRecords() {
         producer.flush();
         if (sendFailure.get() != null) {
@@ -99,8 +132,15 @@ final class KafkaBroker implements AutoCloseable {
         }
     }
 
+    Collection<OffsetAndMetadata> listCommits(String groupId) throws InterruptedException, ExecutionException {
+        return admin.listConsumerGroupOffsets(groupId)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .values();
+    }
+
     long sumCommittedOffsets(String groupId) throws InterruptedException, ExecutionException {
-        return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().values().stream()
+        return listCommits(groupId).stream()
                 .mapToLong(offset -> offset.offset())
                 .sum();
     }

@@ -11,13 +11,16 @@ import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -149,6 +152,47 @@ class KafkaIngestTest {
 
         assertThatThrownBy(() -> ingestToEnd("expired", null, client::updateAsync))
                 .hasMessageContaining("updates may be missing");
+    }
+
+    @Test
+    void expiryOfAppliedTransactionsIsNotReportedAsALoss() throws Exception {
+        TopicPartition partition = new TopicPartition("transactions", 0);
+        broker.createTopic("transactions", 1);
+        broker.produceTransaction("transactions", "{\"op\":\"add\",\"tag\":\"transactions\",\"user_id\":1}");
+        Waits.waitUntil(
+                "the commit marker is written", Duration.ofMinutes(1), () -> broker.getStableOffset(partition) == 2);
+        ingestToEnd("transactions", null, client::updateAsync);
+        broker.admin
+                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(2)))
+                .all()
+                .get();
+        broker.produceUpdate("transactions", 0, "add", "transactions", 2);
+        broker.flushRecords();
+
+        ingestToEnd("transactions", null, client::updateAsync);
+
+        assertThat(listUsers("transactions")).containsExactly(1, 2);
+    }
+
+    @Test
+    void commitsTheLeaderEpochByWhichTheNextConsumerDetectsATruncatedLog() throws Exception {
+        broker.createTopic("epoch", 1);
+        broker.produceUpdate("epoch", 0, "add", "epoch", 1);
+        broker.flushRecords();
+        ingestToEnd("epoch", null, client::updateAsync);
+        assertThat(broker.listCommits("epoch"))
+                .map(OffsetAndMetadata::leaderEpoch)
+                .containsExactly(Optional.of(0));
+
+        broker.produceUpdate("epoch", 0, "add", "epoch", 2);
+        broker.produceValue("epoch", 0, "not JSON");
+        broker.flushRecords();
+        assertThatThrownBy(() -> ingestToEnd("epoch", null, client::updateAsync))
+                .hasMessageContaining("at offset 2");
+        assertThat(broker.sumCommittedOffsets("epoch")).isEqualTo(2);
+        assertThat(broker.listCommits("epoch"))
+                .map(OffsetAndMetadata::leaderEpoch)
+                .containsExactly(Optional.of(0));
     }
 
     @Test
