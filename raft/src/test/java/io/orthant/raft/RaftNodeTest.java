@@ -95,7 +95,9 @@ class RaftNodeTest {
         assertThat(group.append(leader)).isEqualTo(leader.getAcknowledgedIndex());
 
         group.stalledDiskIds.add(2);
-        assertThat(group.append(leader)).isGreaterThan(group.getNode(3).getCommitIndex());
+        assertThat(group.append(leader))
+                .isGreaterThan(group.getNode(1).getCommitIndex())
+                .isGreaterThan(group.getNode(3).getCommitIndex());
     }
 
     @Test

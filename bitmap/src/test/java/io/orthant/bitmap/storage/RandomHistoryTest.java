@@ -12,7 +12,9 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Compares random histories of updates, checkpoints, splits and restarts with {@link ReferenceModel}. */
@@ -36,6 +39,15 @@ class RandomHistoryTest {
     /** No cache, one that evicts often, and one that keeps everything. The last two admit a tag at its first read. */
     private static final List<TagCache> CACHES =
             List.of(new TagCache(0), new TagCache(256 << 10, 1), new TagCache(64 << 20, 1));
+
+    private record Half(
+            RangeStore store,
+            ReferenceModel model,
+            @Nullable Checkpoint checkpoint,
+            @Nullable RangeVersion checkpointVersion) {}
+
+    /** The other halves of all splits, which share heap deltas with {@link #store}. */
+    private final Deque<Half> otherHalves = new ArrayDeque<>();
 
     private Evaluator evaluator;
     private SplittableRandom random;
@@ -58,9 +70,13 @@ class RandomHistoryTest {
         store = Stores.createStore();
         model = new ReferenceModel();
         checkpoint = null;
+        otherHalves.clear();
         RangeVersion oldVersion = store.getVersion();
         ReferenceModel oldModel = model.slice(IdInterval.ALL);
         for (int step = 0; step < 60; step++) {
+            if (!otherHalves.isEmpty() && random.nextInt(6) == 0) {
+                switchHalf(otherHalves.remove());
+            }
             switch (random.nextInt(20)) {
                 case 0, 1, 2, 3, 4, 5 -> advanceCheckpoint();
                 case 6 -> splitRange();
@@ -78,6 +94,7 @@ class RandomHistoryTest {
         }
         checkContent(store.getVersion(), model);
         checkContent(oldVersion, oldModel);
+        otherHalves.forEach(half -> checkContent(half.store().getVersion(), half.model()));
     }
 
     private void applyBatch() {
@@ -149,11 +166,22 @@ class RandomHistoryTest {
         model = model.slice(new IdInterval(interval.firstId(), atId - 1));
         checkContent(store.getVersion(), model);
         checkContent(right.getVersion(), rightModel);
+        Half rightHalf = new Half(right, rightModel, null, null);
         if (rightModel.knownUsers.getLongCardinality() > model.knownUsers.getLongCardinality()) {
-            store = right;
-            model = rightModel;
-            checkpoint = null;
+            switchHalf(rightHalf);
+        } else {
+            otherHalves.add(rightHalf);
         }
+        // An empty half would take steps from those with data.
+        otherHalves.removeIf(half -> half.model().knownUsers.isEmpty());
+    }
+
+    private void switchHalf(Half half) {
+        otherHalves.add(new Half(store, model, checkpoint, checkpointVersion));
+        store = half.store();
+        model = half.model();
+        checkpoint = half.checkpoint();
+        checkpointVersion = half.checkpointVersion();
     }
 
     private void saveTag() {

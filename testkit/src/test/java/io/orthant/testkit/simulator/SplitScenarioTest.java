@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The defects that other range-partitioned stores had around splits. */
 class SplitScenarioTest {
@@ -42,14 +44,15 @@ class SplitScenarioTest {
         assertThat(scenario.listMessagesTo("n3", ChunkResponse.class)).isEmpty();
     }
 
-    @Test
-    void replayingASplitKeepsTheTermOfTheRightHalf() {
+    /** The commit index of an idle range reaches the disk after 250 ms; before that, the attestation covers it. */
+    @ParameterizedTest
+    @CsvSource({"100, false", "400, true"})
+    void replayingASplitKeepsTheTermOfTheRightHalf(int idleMillis, boolean isCommitIndexStored) {
         scenario.splitRange(RIGHT_RANGE_ID);
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n2", "n1", "n3"));
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n1", "n2", "n3"));
         scenario.updateInterval(RIGHT_HALF);
-        // The commit index of an idle range reaches the disk after 250 ms.
-        scenario.runForMillis(400);
+        scenario.runForMillis(idleMillis);
         ReplicaStatus before = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         scenario.simulation.getNetwork().isolateNode("n3");
         laggard.getMachine().cutPower();
@@ -57,7 +60,8 @@ class SplitScenarioTest {
         scenario.runForMillis(3000);
         ReplicaStatus after = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         assertThat(after.term()).isEqualTo(before.term());
-        assertThat(after.appliedIndex()).isEqualTo(before.appliedIndex());
+        assertThat(laggard.findReplica(RIGHT_RANGE_ID).attest().commitIndex()).isEqualTo(before.appliedIndex());
+        assertThat(after.appliedIndex() == before.appliedIndex()).isEqualTo(isCommitIndexStored);
     }
 
     @Test
