@@ -13,12 +13,19 @@ final class ChunkScan {
     private final Node root;
     private final IdInterval interval;
     private final long lastChunk;
+    // The workspace's cursors that this scan opened. An earlier scan of a shared pass prefetches the other ones.
+    private final int fromCursor;
+    private final int toCursor;
+
     private long chunkIndex;
+    private long nextPrefetchChunk;
 
     ChunkScan(Workspace workspace, Plan plan, RangeVersion version, IdInterval queriedInterval) {
         this.workspace = workspace;
         scratch = workspace.scratch;
+        fromCursor = workspace.getUsedCursorCount();
         root = workspace.bind(plan, version);
+        toCursor = workspace.getUsedCursorCount();
         interval = queriedInterval.intersect(version.getInterval());
         lastChunk = interval.lastId() >> IdInterval.CHUNK_BITS;
         chunkIndex = interval.isEmpty() ? TagCursor.NO_CHUNK : interval.firstId() >> IdInterval.CHUNK_BITS;
@@ -39,7 +46,10 @@ final class ChunkScan {
      * @param target 0, or a bitset that receives the result if the cardinality is positive
      */
     int evaluateChunk(long target) {
-        workspace.prefetchLists(chunkIndex);
+        if (chunkIndex >= nextPrefetchChunk) {
+            nextPrefetchChunk = (chunkIndex & -TagCursor.WINDOW_CHUNKS) + TagCursor.WINDOW_CHUNKS;
+            workspace.prefetchLists(fromCursor, toCursor, chunkIndex);
+        }
         if (!root.load(chunkIndex)) {
             chunkIndex = root.findNextChunk(chunkIndex + 1);
             return 0;

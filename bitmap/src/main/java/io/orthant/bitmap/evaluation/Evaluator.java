@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * clipped to the version's.
  */
 public final class Evaluator {
-    /** The plans of one shared pass. The bitsets of more would no longer fit the L2 cache. */
-    private static final int MAX_SHARED_PLANS = 32;
+    /** The plans of one shared pass. The lists and bitsets of more would no longer fit the L2 cache. */
+    private static final int MAX_SHARED_PLANS = 12;
 
     /** The estimated nanoseconds after which a page of a breakdown ends, so that counts can run in between. */
     private static final long MAX_PAGE_COST = 3_000_000;

@@ -53,8 +53,6 @@ final class Workspace implements AutoCloseable {
     /** Null unless several plans are bound. */
     private @Nullable Map<TagKey, TagCursor> sharedCursors;
 
-    private long nextPrefetchChunk;
-
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private int prefetchSink;
 
@@ -98,13 +96,10 @@ final class Workspace implements AutoCloseable {
         return usedCursorCount;
     }
 
-    /** Call before evaluating a chunk. Loads the lists of all tags ahead, since one by one their cache misses add up. */
-    void prefetchLists(long chunkIndex) {
-        if (chunkIndex >= nextPrefetchChunk) {
-            nextPrefetchChunk = chunkIndex + TagCursor.WINDOW_CHUNKS - chunkIndex % TagCursor.WINDOW_CHUNKS;
-            for (int index = 0; index < Math.min(usedCursorCount, MAX_PREFETCHED_CURSORS); index++) {
-                prefetchSink += cursors.get(index).prefetch(chunkIndex);
-            }
+    /** Loads the lists of the cursors with indexes in {@code [from, to)} ahead, since one by one their cache misses add up. */
+    void prefetchLists(int from, int to, long chunkIndex) {
+        for (int index = from; index < Math.min(to, from + MAX_PREFETCHED_CURSORS); index++) {
+            prefetchSink += cursors.get(index).prefetch(chunkIndex);
         }
     }
 
@@ -130,7 +125,6 @@ final class Workspace implements AutoCloseable {
             table = new long[POOLED_TABLE_LENGTH];
         }
         sharedCursors = null;
-        nextPrefetchChunk = 0;
         union.reset();
         loader.reset();
         pass.reset();
