@@ -27,6 +27,9 @@ final class Call {
     /** Checking again after this fraction of a call's age adds at most a quarter to its latency. */
     private static final int RECHECK_AGE_DIVISOR = 4;
 
+    /** A liveness check waits in no queue of queries, so its timeout does not follow their latency beyond this. */
+    private static final long MAX_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -102,7 +105,12 @@ final class Call {
             return null;
         }
         if (!pending.isEmpty()) {
-            pending.forEach(attempt -> attempt.endpoint.suspectIfCheckOverdue(now, policy.getDelayNanos()));
+            long checkTimeoutNanos = Math.min(policy.getDelayNanos(), MAX_CHECK_TIMEOUT_NANOS);
+            for (Attempt attempt : pending) {
+                if (attempt.endpoint.suspectIfCheckOverdue(now, checkTimeoutNanos)) {
+                    dispatcher.getEndpoints().suspectZoneIfSilent(attempt.endpoint);
+                }
+            }
             boolean isFailover =
                     pending.stream().allMatch(attempt -> attempt.endpoint.isSuspected()) && endpoint.isResponsive();
             if (!isFailover && (pending.size() >= MAX_CONCURRENT_ATTEMPTS || !policy.tryAcquireToken())) {
@@ -156,6 +164,7 @@ final class Call {
             for (Attempt loser : pending.subList(0, pending.indexOf(winner))) {
                 if (loser.endpoint.recordLostRace(loser.sentNanos)) {
                     policy.refundToken();
+                    dispatcher.getEndpoints().suspectZoneIfSilent(loser.endpoint);
                 }
             }
         }

@@ -20,6 +20,7 @@ final class Endpoint {
     private boolean isCheckPending;
     private long checkStartNanos;
     private long lastSuccessNanos = System.nanoTime();
+    private long suspectedSinceNanos;
     private long nextProbeNanos;
     private int lostRaceCount;
 
@@ -48,8 +49,17 @@ final class Endpoint {
     synchronized void suspect() {
         if (!isSuspected) {
             isSuspected = true;
-            nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+            suspectedSinceNanos = System.nanoTime();
+            nextProbeNanos = suspectedSinceNanos + PROBE_INTERVAL_NANOS;
         }
+    }
+
+    synchronized long getLastSuccessNanos() {
+        return lastSuccessNanos;
+    }
+
+    synchronized boolean becameSuspectedAfter(long nanos) {
+        return isSuspected && suspectedSinceNanos - nanos >= 0;
     }
 
     synchronized void clearSuspicion() {
@@ -71,10 +81,13 @@ final class Endpoint {
         isCheckPending = false;
     }
 
-    synchronized void suspectIfCheckOverdue(long now, long timeoutNanos) {
-        if (isCheckPending && now - checkStartNanos >= timeoutNanos) {
-            suspect();
+    /** Returns whether the suspicion is new. */
+    synchronized boolean suspectIfCheckOverdue(long now, long timeoutNanos) {
+        if (isSuspected || !isCheckPending || now - checkStartNanos < timeoutNanos) {
+            return false;
         }
+        suspect();
+        return true;
     }
 
     /** Returns whether the node is neither suspected nor being checked. */

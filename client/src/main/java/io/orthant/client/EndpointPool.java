@@ -23,6 +23,9 @@ final class EndpointPool {
     /** Hedges go to this many discovered nodes, so that their connections stay open in a cluster of any size. */
     private static final int FALLBACK_SPREAD = 3;
 
+    /** Unrelated failures of this many nodes are unlikely without an answer from their zone in between. */
+    private static final int ZONE_FAILURE_NODE_COUNT = 3;
+
     /** From the strictest to the weakest. */
     private enum Requirement {
         HEALTHY_IN_OTHER_ZONE,
@@ -81,6 +84,26 @@ final class EndpointPool {
                 .flatMap(url -> Stream.concat(configured.stream(), discovered.stream())
                         .filter(endpoint -> endpoint.url.toString().equals(url)))
                 .toList();
+    }
+
+    /**
+     * Suspects the whole zone of {@code suspected} if several of its nodes have failed since its last answer. Otherwise
+     * each node of a lost zone would delay one more request.
+     */
+    void suspectZoneIfSilent(Endpoint suspected) {
+        List<Endpoint> origin = List.of(suspected);
+        List<Endpoint> members = Stream.concat(configured.stream(), discovered.stream())
+                .filter(endpoint -> endpoint.sharesZoneWithAny(origin))
+                .toList();
+        long lastSuccessNanos = members.stream()
+                .mapToLong(Endpoint::getLastSuccessNanos)
+                .reduce(suspected.getLastSuccessNanos(), (first, second) -> first - second > 0 ? first : second);
+        if (members.stream()
+                        .filter(endpoint -> endpoint.becameSuspectedAfter(lastSuccessNanos))
+                        .count()
+                >= ZONE_FAILURE_NODE_COUNT) {
+            members.forEach(Endpoint::suspect);
+        }
     }
 
     synchronized void setMembers(List<NodeInfo> nodes) {

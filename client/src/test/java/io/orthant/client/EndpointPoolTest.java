@@ -10,23 +10,72 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EndpointPoolTest {
+    private static final int ZONE_SIZE = 5;
+    private static final int NODE_COUNT = 3 * ZONE_SIZE;
+
     @Test
     void secondAttemptGoesToAnotherZone() {
-        List<NodeInfo> nodes = IntStream.range(0, 9)
-                .mapToObj(
-                        index -> new NodeInfo("n" + index, "http://127.0.0.1:" + (7700 + index), "up", "z" + index / 3))
+        EndpointPool pool = createPool();
+
+        for (int index = 0; index < NODE_COUNT; index++) {
+            Endpoint first = Objects.requireNonNull(pool.choose(List.of()));
+            Endpoint second = Objects.requireNonNull(pool.choose(List.of(first)));
+
+            assertThat(second.zone).isNotNull().isNotEqualTo(first.zone);
+        }
+    }
+
+    @Test
+    void threeFailuresWithoutAnAnswerMakeTheirZoneSuspected() {
+        EndpointPool pool = createPool();
+        List<Endpoint> endpoints = listEndpoints(pool);
+
+        failEndpoint(pool, endpoints.get(0));
+        failEndpoint(pool, endpoints.get(1));
+        assertThat(endpoints).filteredOn(Endpoint::isSuspected).hasSize(2);
+        failEndpoint(pool, endpoints.get(2));
+
+        assertThat(endpoints).filteredOn(Endpoint::isSuspected).isEqualTo(endpoints.subList(0, ZONE_SIZE));
+    }
+
+    @Test
+    void anAnswerBetweenFailuresKeepsTheirZoneInUse() throws InterruptedException {
+        EndpointPool pool = createPool();
+        List<Endpoint> endpoints = listEndpoints(pool);
+
+        failEndpoint(pool, endpoints.get(0));
+        Thread.sleep(1);
+        endpoints.get(4).recordWin();
+        failEndpoint(pool, endpoints.get(1));
+        failEndpoint(pool, endpoints.get(2));
+
+        assertThat(endpoints).filteredOn(Endpoint::isSuspected).hasSize(3);
+    }
+
+    private static void failEndpoint(EndpointPool pool, Endpoint endpoint) {
+        endpoint.suspect();
+        pool.suspectZoneIfSilent(endpoint);
+    }
+
+    private static List<Endpoint> listEndpoints(EndpointPool pool) {
+        return pool.find(IntStream.range(0, NODE_COUNT)
+                .mapToObj(EndpointPoolTest::formatUrl)
+                .toList());
+    }
+
+    private static String formatUrl(int nodeIndex) {
+        return "http://127.0.0.1:" + (7700 + nodeIndex);
+    }
+
+    private static EndpointPool createPool() {
+        List<NodeInfo> nodes = IntStream.range(0, NODE_COUNT)
+                .mapToObj(index -> new NodeInfo("n" + index, formatUrl(index), "up", "z" + index / ZONE_SIZE))
                 .toList();
         List<URI> urls = nodes.stream()
                 .map(node -> ClientBuilder.parseUrl(node.httpUrl()))
                 .toList();
         EndpointPool pool = new EndpointPool(urls, endpoint -> {});
         pool.setMembers(nodes);
-
-        for (int index = 0; index < nodes.size(); index++) {
-            Endpoint first = Objects.requireNonNull(pool.choose(List.of()));
-            Endpoint second = Objects.requireNonNull(pool.choose(List.of(first)));
-
-            assertThat(second.zone).isNotNull().isNotEqualTo(first.zone);
-        }
+        return pool;
     }
 }
