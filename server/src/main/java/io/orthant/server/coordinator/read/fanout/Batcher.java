@@ -20,9 +20,6 @@ import java.util.function.ToIntFunction;
  * is busy with earlier batches, so batches grow with the load. Only the event loop may call it.
  */
 final class Batcher {
-    /** A batch takes as long as its slowest node; the batches behind it keep the other nodes busy meanwhile. */
-    private static final int MAX_BATCHES_IN_FLIGHT = 8;
-
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
 
@@ -38,7 +35,7 @@ final class Batcher {
 
         /** Returns the number of messages that delay the next flush. */
         int flush() {
-            if (inFlightCount >= MAX_BATCHES_IN_FLIGHT) {
+            if (inFlightCount >= maxInFlightCount) {
                 return 0;
             }
             List<Query> taken = new ArrayList<>();
@@ -74,6 +71,7 @@ final class Batcher {
 
     private final EventLoop loop;
     private final Pacing pacing;
+    private final int maxInFlightCount;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
@@ -82,7 +80,12 @@ final class Batcher {
      * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
      * @param batchStarter returns the number of messages that it has sent
      */
-    Batcher(Environment environment, int maxUnpacedMessageCount, ToIntFunction<Batch> batchStarter) {
+    Batcher(
+            Environment environment,
+            int maxInFlightCount,
+            int maxUnpacedMessageCount,
+            ToIntFunction<Batch> batchStarter) {
+        this.maxInFlightCount = maxInFlightCount;
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
         pacing = Pacing.forReadFrames(environment.workers());

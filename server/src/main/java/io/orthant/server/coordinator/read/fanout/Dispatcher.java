@@ -12,6 +12,12 @@ import java.util.List;
 
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
 public final class Dispatcher {
+    /** A batch takes as long as its slowest node; the batches behind it keep the other nodes busy meanwhile. */
+    private static final int MAX_BATCHES_IN_FLIGHT = 8;
+
+    /** Aggregators limit their own rounds. A root that also waited would pass its queries on in bursts. */
+    private static final int MAX_ROOT_BATCHES_IN_FLIGHT = 64;
+
     private final QuorumReader reader;
     private final Batcher entryBatcher;
     private final DelegateService forwardingService;
@@ -22,9 +28,12 @@ public final class Dispatcher {
         Delegator forwarder = new Delegator(environment, view, rpc, reader, true, fanOut);
         Delegator tree = new Delegator(environment, view, rpc, reader, false, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
-        entryBatcher = new Batcher(environment, fanOut.maxDirectNodeCount(), forwarder::startBatch);
-        forwardingService = new DelegateService(environment, view, new Batcher(environment, 0, tree::startBatch));
-        aggregatorService = new DelegateService(environment, view, new Batcher(environment, 0, reader::startBatch));
+        entryBatcher =
+                new Batcher(environment, MAX_BATCHES_IN_FLIGHT, fanOut.maxDirectNodeCount(), forwarder::startBatch);
+        forwardingService = new DelegateService(
+                environment, view, new Batcher(environment, MAX_ROOT_BATCHES_IN_FLIGHT, 0, tree::startBatch));
+        aggregatorService = new DelegateService(
+                environment, view, new Batcher(environment, MAX_BATCHES_IN_FLIGHT, 0, reader::startBatch));
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */
