@@ -14,6 +14,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** Netty's default would let a chain of tasks keep the sockets unread for a second. */
     private static final long TASK_QUANTUM_MILLIS = 1;
 
+    /**
+     * Nine times a normal thread's CPU share. Beside workers, compilers and the collector, the loop of a small machine
+     * would get a third of a core, and its peers would take the node for failed. See journal/scale-runs.md.
+     */
+    private static final int NICENESS = -10;
+
     private final IoEventLoop ioLoop;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile boolean isClosed;
@@ -28,7 +34,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
         // Starts the thread now, so that it cannot inherit the priority of a background thread.
-        ioLoop.execute(() -> {});
+        ioLoop.execute(() -> ThreadPriority.addNiceness(NICENESS));
     }
 
     public IoEventLoop getIoLoop() {

@@ -2,9 +2,6 @@ package io.orthant.server.runtime;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -15,16 +12,12 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The real workers: one pool per priority. With a shared pool, a count on a machine of one or two cores would wait for
  * the end of a running task; between pools the kernel preempts.
  */
 public final class WorkerPools implements Workers, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(WorkerPools.class);
-
     /** A third of a normal thread's CPU share. A starved thread would delay every safepoint, so it is not lower. */
     private static final int LOW_PRIORITY_NICENESS = 5;
 
@@ -113,7 +106,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 worker -> threads.unstarted(() -> {
                     if (isLowPriority) {
-                        lowerThreadPriority();
+                        ThreadPriority.addNiceness(LOW_PRIORITY_NICENESS);
                     }
                     worker.run();
                 }),
@@ -121,23 +114,5 @@ public final class WorkerPools implements Workers, AutoCloseable {
         // A thread inherits the niceness of its creator, so none may be created later by a low-priority one.
         pool.prestartAllCoreThreads();
         return pool;
-    }
-
-    /** The JVM ignores {@link Thread#setPriority} on Linux, where {@code nice} affects only the calling thread. */
-    private static void lowerThreadPriority() {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
-            return;
-        }
-        try {
-            Linker linker = Linker.nativeLinker();
-            linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
-                    .invokeExact(LOW_PRIORITY_NICENESS);
-        } catch (Throwable e) {
-            LOG.warn(
-                    "Cannot lower the priority of {}: {}",
-                    Thread.currentThread().getName(),
-                    e.toString());
-        }
     }
 }
