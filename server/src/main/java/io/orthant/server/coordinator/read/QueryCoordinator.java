@@ -198,7 +198,8 @@ public final class QueryCoordinator {
                 BulkPacer.Kind.EXPORT_PLAN,
                 PLAN_COST_NANOS,
                 options,
-                context -> job.run(context, Query.Mode.BULK, Job.NO_PIN).thenApply(ExportPlan::of));
+                context -> job.run(context, job.isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, Job.NO_PIN)
+                        .thenApply(ExportPlan::of));
     }
 
     /** Evaluates the expression of a save as a trial. It fails as a count would, and past the limits of {@link SaveCost}. */

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.simulated.*;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +48,55 @@ class FanOutTrafficTest {
                 .isLessThan(CLUSTER_SIZE / 10);
     }
 
-    private static Collection<NodeTraffic> measureTraffic() {
+    @Test
+    void simultaneousExportPlansShareFramesAndKeepTheirOwnCounts() {
+        ReadCluster cluster = createLoadedCluster();
+        cluster.addUsers("b", RANGE_SIZE, RANGE_SIZE + 1);
+        Set<String> frameSenders = new HashSet<>();
+        cluster.simulation.getNetwork().setObserver((sender, _, _, message, _) -> {
+            if (message instanceof Message.Call call && call.request() instanceof Request.Frame) {
+                frameSenders.add(sender);
+            }
+        });
+
+        List<CompletableFuture<ExportPlan>> plans = new ArrayList<>();
+        for (ReadCluster.TestNode node : cluster.nodes) {
+            plans.add(node.queries().planExport(plans.size() % 2 == 0 ? "a" : "b", ReadCluster.EVERYWHERE));
+        }
+
+        for (int index = 0; index < plans.size(); index++) {
+            List<ExportPlan.Part> parts =
+                    cluster.simulation.awaitResult(plans.get(index)).parts();
+            assertThat(parts)
+                    .map(ExportPlan.Part::count)
+                    .isEqualTo(index % 2 == 0 ? Collections.nCopies(RANGE_COUNT, 1L) : List.of(2L));
+            assertThat(parts).map(part -> part.interval().firstId()).isSorted();
+        }
+        assertThat(frameSenders).hasSizeLessThan(CLUSTER_SIZE / 6);
+    }
+
+    @Test
+    void exportPlanReplacesAPausedDelegate() {
+        ReadCluster cluster = createLoadedCluster();
+        QueryCoordinator queries = cluster.nodes.getFirst().queries();
+        List<String> delegateNodeIds = new ArrayList<>();
+        cluster.simulation.getNetwork().setObserver((_, receiver, _, message, _) -> {
+            if (message instanceof Message.Call call && call.request() instanceof Request.Delegate) {
+                delegateNodeIds.add(receiver);
+            }
+        });
+        cluster.simulation.awaitResult(queries.planExport("a", ReadCluster.EVERYWHERE));
+
+        cluster.getNode(delegateNodeIds.getLast()).process().pause();
+
+        assertThat(cluster.simulation
+                        .awaitResult(queries.planExport("a", ReadCluster.EVERYWHERE))
+                        .parts())
+                .hasSize(RANGE_COUNT);
+    }
+
+    /** Tag {@code a} has one user in each range. */
+    private static ReadCluster createLoadedCluster() {
         ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, FanOut.DEFAULT, true);
         Simulation simulation = cluster.simulation;
         simulation.awaitResult(cluster.nodes
@@ -59,6 +109,12 @@ class FanOutTrafficTest {
                         .map(index -> index * RANGE_SIZE)
                         .toArray());
         simulation.runFor(Duration.ofSeconds(5));
+        return cluster;
+    }
+
+    private static Collection<NodeTraffic> measureTraffic() {
+        ReadCluster cluster = createLoadedCluster();
+        Simulation simulation = cluster.simulation;
         runOneSecond(cluster);
         Map<String, NodeTraffic> trafficByNodeId = new HashMap<>();
         simulation.getNetwork().setObserver((sender, receiver, _, message, byteCount) -> {

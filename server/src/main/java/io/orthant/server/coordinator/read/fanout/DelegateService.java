@@ -58,7 +58,7 @@ final class DelegateService {
             batcher.submitQuery(new Query(
                     jobs.get(index),
                     request.scope(),
-                    Query.Mode.SHARED,
+                    request.role() == Request.DelegateRole.BULK_AGGREGATOR ? Query.Mode.SHARED_BULK : Query.Mode.SHARED,
                     call.getDeadlineNanos(),
                     call::isAbandoned,
                     result -> {

@@ -82,8 +82,7 @@ final class DelegatedRound {
                 ? delegator.chooseDelegate(read.slice, read.triedNodeIds)
                 : delegator.nodeId;
         read.triedNodeIds.add(nodeId);
-        Request request =
-                new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.isForwarding, delegator.width);
+        Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.role, delegator.width);
         read.latestAttempt = attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
     }
 

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
@@ -15,11 +16,14 @@ import java.util.SplittableRandom;
 
 /** One level of delegation: either whole batches to a few roots, or their slices to one aggregator each. */
 final class Delegator {
+    /** Behind the aggregator of counts and its first substitutes, so that bulk work does not delay their loops. */
+    private static final int BULK_DELEGATE_INDEX = 3;
+
     final String nodeId;
     final EventLoop loop;
     final Ticker ticker;
     final HedgePolicy hedgePolicy;
-    final boolean isForwarding;
+    final DelegateRole role;
 
     /** The number of delegates per slice, as a delegate last suggested it. */
     int width = 1;
@@ -34,7 +38,7 @@ final class Delegator {
             ClusterView view,
             RpcClient rpc,
             QuorumReader reader,
-            boolean isForwarding,
+            DelegateRole role,
             FanOut fanOut) {
         this.view = view;
         this.reader = reader;
@@ -42,8 +46,8 @@ final class Delegator {
         loop = environment.loop();
         ticker = rpc.getTicker();
         hedgePolicy = new HedgePolicy(rpc, environment.metrics());
-        this.isForwarding = isForwarding;
-        slicer = new Slicer(loop, view, fanOut, isForwarding);
+        this.role = role;
+        slicer = new Slicer(loop, view, fanOut, role == DelegateRole.ROOT);
     }
 
     /** Returns the number of messages sent. */
@@ -56,7 +60,8 @@ final class Delegator {
     /** Senders spread over the first {@link #width} delegates of the slice, and the later ones are their substitutes. */
     String chooseDelegate(Slicer.Slice slice, List<String> triedNodeIds) {
         List<String> nodeIds = slice.delegateNodeIds();
-        int firstIndex = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), width);
+        int firstIndex = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), width)
+                + (role == DelegateRole.BULK_AGGREGATOR ? BULK_DELEGATE_INDEX : 0);
         for (int offset = 0; offset < nodeIds.size(); offset++) {
             String candidate = nodeIds.get((firstIndex + offset) % nodeIds.size());
             NodeInfo node = view.findNode(candidate);

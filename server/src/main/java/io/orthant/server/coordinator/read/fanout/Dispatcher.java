@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.fanout;
 
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.quorum.QuorumReader;
@@ -22,11 +23,14 @@ public final class Dispatcher {
     private final Batcher entryBatcher;
     private final DelegateService forwardingService;
     private final DelegateService aggregatorService;
+    private final Delegator bulkTree;
+    private final DelegateService bulkService;
 
     public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
         reader = new QuorumReader(environment, view, rpc, fanOut.maxDirectNodeCount());
-        Delegator forwarder = new Delegator(environment, view, rpc, reader, true, fanOut);
-        Delegator tree = new Delegator(environment, view, rpc, reader, false, fanOut);
+        Delegator forwarder = new Delegator(environment, view, rpc, reader, DelegateRole.ROOT, fanOut);
+        Delegator tree = new Delegator(environment, view, rpc, reader, DelegateRole.AGGREGATOR, fanOut);
+        bulkTree = new Delegator(environment, view, rpc, reader, DelegateRole.BULK_AGGREGATOR, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
         entryBatcher =
                 new Batcher(environment, MAX_BATCHES_IN_FLIGHT, fanOut.maxDirectNodeCount(), forwarder::startBatch);
@@ -34,18 +38,26 @@ public final class Dispatcher {
                 environment, view, new Batcher(environment, MAX_ROOT_BATCHES_IN_FLIGHT, 0, tree::startBatch));
         aggregatorService = new DelegateService(
                 environment, view, new Batcher(environment, MAX_BATCHES_IN_FLIGHT, 0, reader::startBatch));
+        bulkService = new DelegateService(environment, view, new Batcher(environment, 1, 0, reader::startBatch));
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */
     public void submitQuery(Query query) {
         if (query.mode() == Query.Mode.SHARED) {
             entryBatcher.submitQuery(query);
+        } else if (query.mode() == Query.Mode.SHARED_BULK) {
+            bulkTree.startBatch(new Batch(List.of(query), () -> {}));
         } else {
             reader.startBatch(new Batch(List.of(query), () -> {}));
         }
     }
 
     public void handleDelegate(Request.Delegate request, RpcServer.ActiveCall call) {
-        (request.isForwarded() ? forwardingService : aggregatorService).handleRequest(request, call);
+        DelegateService service = switch (request.role()) {
+            case ROOT -> forwardingService;
+            case AGGREGATOR -> aggregatorService;
+            case BULK_AGGREGATOR -> bulkService;
+        };
+        service.handleRequest(request, call);
     }
 }

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.replica.RangeDescriptor;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,4 +23,11 @@ public record Evaluation(
         long[] values,
         long[] missingOperands,
         List<String> tagNames,
-        long costNanos) {}
+        long costNanos) {
+    /** Returns a copy with the values of one job, and without operands and tag names. */
+    public Evaluation selectValues(int offset, int valueCount) {
+        long[] selected = Arrays.copyOfRange(values, offset, offset + valueCount);
+        return new Evaluation(
+                descriptor, interval, appliedIndex, leaderTerm, selected, new long[0], List.of(), costNanos);
+    }
+}

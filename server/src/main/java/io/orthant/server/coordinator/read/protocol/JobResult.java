@@ -31,7 +31,7 @@ public record JobResult(
         return new JobResult(status, new long[job.getValueCount()], operands.toLongArray(), List.of(), List.of());
     }
 
-    /** Returns the result over the union of two disjoint scopes, without tiles. */
+    /** Returns the result over the union of two disjoint scopes. */
     public JobResult merge(JobResult other) {
         long[] sums = values.clone();
         for (int index = 0; index < sums.length; index++) {
@@ -46,6 +46,12 @@ public record JobResult(
                     .toList();
         }
         Status mergedStatus = status.compareTo(other.status) >= 0 ? status : other.status;
-        return new JobResult(mergedStatus, sums, missing.toLongArray(), unavailable, List.of());
+        List<Tile> mergedTiles = tiles;
+        if (!other.tiles.isEmpty()) {
+            mergedTiles = Stream.concat(tiles.stream(), other.tiles.stream())
+                    .sorted(Comparator.comparingLong(tile -> tile.getInterval().firstId()))
+                    .toList();
+        }
+        return new JobResult(mergedStatus, sums, missing.toLongArray(), unavailable, mergedTiles);
     }
 }

@@ -25,10 +25,18 @@ public sealed interface Request {
     /**
      * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
      *
-     * @param isForwarded whether the receiver may delegate slices of {@code scope} in turn
      * @param width the number of delegates over which the sender assumes that requests for this scope are spread
      */
-    record Delegate(List<Job> jobs, Scope scope, boolean isForwarded, int width) implements Request {}
+    record Delegate(List<Job> jobs, Scope scope, DelegateRole role, int width) implements Request {}
+
+    enum DelegateRole {
+        /** May delegate slices of the scope in turn. */
+        ROOT,
+        /** Asks the replicas, and returns sums. */
+        AGGREGATOR,
+        /** Asks the replicas at low priority, and also returns the result of each range. */
+        BULK_AGGREGATOR
+    }
 
     /** Asks for the first IDs of {@code expression} at or above {@code fromId} in a pinned version. */
     record SelectIds(

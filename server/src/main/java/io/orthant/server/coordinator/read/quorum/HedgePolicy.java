@@ -42,6 +42,9 @@ public final class HedgePolicy {
 
     private static final long MAX_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
+    /** Bulk work can wait, and its delegate may be accepting hundreds of connections. */
+    private static final long BULK_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+
     private static final long PROBE_SLACK_NANOS = MILLISECONDS.toNanos(2);
 
     /** A node that answers probes is hedged only this far behind three times the median: loads differ by 2x normally. */
@@ -172,8 +175,15 @@ public final class HedgePolicy {
         }
 
         private boolean shouldHedge(Attempt attempt) {
+            if (attempt.isDelegation && batch.getMode().isBulk()) {
+                return detector.isProbeOverdue(attempt.nodeId, BULK_DELEGATE_TIMEOUT_NANOS);
+            }
             long expectedNanos = getExpectedNanos();
-            if (expectedNanos >= 0 && getAge(attempt) > expectedNanos + expectedNanos / 2 + PROBE_SLACK_NANOS) {
+            // The loss of a zone can take most aggregators at once, and then no median comes.
+            long usualNanos = expectedNanos < 0 && attempt.isDelegation
+                    ? Math.max(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS)
+                    : expectedNanos;
+            if (usualNanos >= 0 && getAge(attempt) > usualNanos + usualNanos / 2 + PROBE_SLACK_NANOS) {
                 detector.probeLateNode(attempt.nodeId);
             }
             if (attempt.isDelegation) {
@@ -193,7 +203,7 @@ public final class HedgePolicy {
 
         /** Bulk work waits behind interactive work, so its delay says little about a node. */
         private boolean isStraggler(Attempt attempt) {
-            return batch.getMode() != Query.Mode.BULK
+            return !batch.getMode().isBulk()
                     && getExpectedNanos() >= 0
                     && getAge(attempt) > 3 * getExpectedNanos() + STRAGGLER_SLACK_NANOS;
         }

@@ -27,6 +27,12 @@ public record Query(
         /** Interactive, in a round of its own, with the tiles in its result. */
         ITEMIZED,
         /** Like {@link #ITEMIZED}, but evaluated only when no interactive work waits. */
-        BULK
+        BULK,
+        /** Like {@link #BULK}, for a cheap job without a pin. In a large cluster it shares frames with others. */
+        SHARED_BULK;
+
+        boolean isBulk() {
+            return this == BULK || this == SHARED_BULK;
+        }
     }
 }

@@ -192,7 +192,7 @@ final class Round {
         Request.Frame frame = new Request.Frame(
                 draft.hasEvaluator ? batch.getJobs() : List.of(),
                 batch.getScope().getBounds(),
-                batch.getMode() == Query.Mode.BULK,
+                batch.getMode().isBulk(),
                 draft.targets);
         HedgePolicy.Attempt attempt = attempts.sendRequest(
                 nodeId, frame, draft.hasEvaluator, response -> handleResponse(nodeId, draft, response));
@@ -321,10 +321,19 @@ final class Round {
             long[] values = Arrays.copyOfRange(sums, valueOffset, valueOffset + job.getValueCount());
             long[] missingOperands = missing.get(operandOffset, operandOffset + job.operandCount())
                     .toLongArray();
-            results.add(new JobResult(status, values, missingOperands, unavailable, tiles));
+            List<Tile> jobTiles = batch.getMode() == Query.Mode.SHARED_BULK
+                    ? selectValues(tiles, valueOffset, job.getValueCount())
+                    : tiles;
+            results.add(new JobResult(status, values, missingOperands, unavailable, jobTiles));
             valueOffset += job.getValueCount();
             operandOffset += job.operandCount();
         }
         batch.complete(results);
+    }
+
+    private static List<Tile> selectValues(List<Tile> tiles, int offset, int valueCount) {
+        return tiles.stream()
+                .map(tile -> new Tile(tile.nodeId(), tile.evaluation().selectValues(offset, valueCount)))
+                .toList();
     }
 }
