@@ -84,6 +84,9 @@ final class DelegatedRound {
         read.triedNodeIds.add(nodeId);
         Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.role, delegator.width);
         read.latestAttempt = attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
+        if (!nodeId.equals(delegator.getUsualDelegate(read.slice))) {
+            read.latestAttempt.markAsSubstitute();
+        }
     }
 
     private void handleResponse(SliceRead read, Response response) {

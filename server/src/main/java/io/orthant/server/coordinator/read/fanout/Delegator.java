@@ -13,6 +13,7 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /** One level of delegation: either whole batches to a few roots, or their slices to one aggregator each. */
 final class Delegator {
@@ -57,18 +58,28 @@ final class Delegator {
         return slices.isEmpty() ? reader.startBatch(batch) : new DelegatedRound(this, batch, slices).start();
     }
 
-    /** Senders spread over the first {@link #width} delegates of the slice, and the later ones are their substitutes. */
     String chooseDelegate(Slicer.Slice slice, List<String> triedNodeIds) {
+        String usualNodeId = getUsualDelegate(slice);
+        return findDelegate(
+                slice,
+                candidate -> !triedNodeIds.contains(candidate)
+                        && !hedgePolicy.isDelegateUnresponsive(candidate, !candidate.equals(usualNodeId)));
+    }
+
+    String getUsualDelegate(Slicer.Slice slice) {
+        return findDelegate(slice, _ -> true);
+    }
+
+    /** Senders spread over the first {@link #width} delegates of the slice, and the later ones are their substitutes. */
+    private String findDelegate(Slicer.Slice slice, Predicate<String> isUsable) {
         List<String> nodeIds = slice.delegateNodeIds();
         int firstIndex = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), width)
                 + (role == DelegateRole.BULK_AGGREGATOR ? BULK_DELEGATE_INDEX : 0);
         for (int offset = 0; offset < nodeIds.size(); offset++) {
             String candidate = nodeIds.get((firstIndex + offset) % nodeIds.size());
             NodeInfo node = view.findNode(candidate);
-            if (node != null
-                    && node.state().isRunning()
-                    && !triedNodeIds.contains(candidate)
-                    && !hedgePolicy.isDelegateUnresponsive(candidate)) {
+            if (node != null && node.state().isRunning() && isUsable.test(candidate)) {
+
                 return candidate;
             }
         }

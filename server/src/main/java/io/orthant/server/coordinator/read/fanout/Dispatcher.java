@@ -34,8 +34,15 @@ public final class Dispatcher {
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
         entryBatcher =
                 new Batcher(environment, MAX_BATCHES_IN_FLIGHT, fanOut.maxDirectNodeCount(), forwarder::startBatch);
+        // A root of few cells pauses as long as an aggregator, which could not use more frequent batches.
         forwardingService = new DelegateService(
-                environment, view, new Batcher(environment, MAX_ROOT_BATCHES_IN_FLIGHT, 0, tree::startBatch));
+                environment,
+                view,
+                new Batcher(
+                        environment,
+                        MAX_ROOT_BATCHES_IN_FLIGHT,
+                        0,
+                        batch -> Math.max(tree.startBatch(batch), fanOut.minCellSize())));
         aggregatorService = new DelegateService(
                 environment, view, new Batcher(environment, MAX_BATCHES_IN_FLIGHT, 0, reader::startBatch));
         bulkService = new DelegateService(environment, view, new Batcher(environment, 1, 0, reader::startBatch));

@@ -42,6 +42,9 @@ public final class HedgePolicy {
 
     private static final long MAX_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
+    /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
+    private static final long SUBSTITUTE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+
     /** Bulk work can wait, and its delegate may be accepting hundreds of connections. */
     private static final long BULK_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
 
@@ -61,6 +64,7 @@ public final class HedgePolicy {
         private final boolean isDelegation;
         private RpcClient.@Nullable PendingCall call;
         private boolean isHedged;
+        private boolean isSubstitute;
         private long responseNanos = -1;
 
         private Attempt(String nodeId, long sentNanos, boolean isExpensive, boolean isDelegation) {
@@ -68,6 +72,11 @@ public final class HedgePolicy {
             this.nodeId = nodeId;
             this.sentNanos = sentNanos;
             this.isExpensive = isExpensive;
+        }
+
+        /** Records that the node replaces the usual delegate. */
+        public void markAsSubstitute() {
+            isSubstitute = true;
         }
 
         public String getNodeId() {
@@ -189,7 +198,7 @@ public final class HedgePolicy {
             if (attempt.isDelegation) {
                 boolean isFarBehind =
                         getAge(attempt) > 4 * Math.max(expectedNanos, typicalNanos) + MAX_DELEGATE_TIMEOUT_NANOS;
-                return isDelegateUnresponsive(attempt.nodeId) || (isFarBehind && takeToken());
+                return isDelegateUnresponsive(attempt.nodeId, attempt.isSubstitute) || (isFarBehind && takeToken());
             }
             boolean isSuspected = detector.isSuspected(attempt.nodeId);
             long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
@@ -242,9 +251,12 @@ public final class HedgePolicy {
      * others, so replacing delegates that are merely late multiplies the messages that made them late. See
      * journal/fan-out.md.
      */
-    public boolean isDelegateUnresponsive(String nodeId) {
+    public boolean isDelegateUnresponsive(String nodeId, boolean isSubstitute) {
         return detector.isProbeOverdue(
-                nodeId, Math.clamp(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS, MAX_DELEGATE_TIMEOUT_NANOS));
+                nodeId,
+                isSubstitute
+                        ? SUBSTITUTE_TIMEOUT_NANOS
+                        : Math.clamp(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS, MAX_DELEGATE_TIMEOUT_NANOS));
     }
 
     private boolean takeToken() {
