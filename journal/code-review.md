@@ -24,7 +24,7 @@ libraries' behavior was judged from the model's knowledge of them, except where 
 
 The restore's refusal is 503, not the more natural 409: the Kafka ingest reads 409 as "already applied" and would commit.
 
-Fencing an import costs up to four producers per command and range. Stable producer IDs would cost nothing, but two commands
+Fencing an import costs up to 16 producers per concurrent upload and range. Stable producer IDs would cost nothing, but two commands
 at once would then discard each other's batches as duplicates.
 
 ## Unbounded memory
@@ -61,7 +61,7 @@ Left as they are:
 - Reads, writes and the controller each detect failed nodes, at about 10 ms, 100 ms and 3 s. They share little but the idea,
   and each was tuned by measurement.
 - The Java client repeats the tag name rules and a decimal formatter, since it runs on Java 17 without the `bitmap` module.
-- `ReplicaHost` has about 500 lines: it both starts the replicas and creates and deletes them.
+- `ReplicaHost` has over 400 lines: it both starts the replicas and creates and deletes them.
 
 The [tag cache](tag-cache.md), the [pacing of frames](pacing.md) and that of [exports](bulk-pacing.md) came after the review.
 Each was read once, with no finding.
@@ -79,12 +79,58 @@ The [simulator](simulator.md) was changed five times so that a seed no longer fa
 | The isolation check skips a range that has a learner | The limit is real and documented. The exemption is wider than needed: it covers the whole move, and also a range that serves without a majority |
 | `SeedRun.WITNESS_DELAY` | **Not a false alarm.** Replicas diverged, and acknowledged writes can be lost. The delay removes the case from the runs, so the passing seeds say nothing about it |
 
+## Second review
+
+Another model that had written none of the code read the changes from 72e5d4c to 2ba0e77 in the consensus core, the replicas, the
+store, the write path, breakdowns and imports. It did not read those in hedging, pacing and placement. Each finding in the first
+table has a test that failed before its fix.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A backup copied a flipped bit of a segment file under a valid SHA-256, so the damage outlived the replica's repair | It verifies the files after reading them, as a checkpoint does | `BackupFormatTest` |
+| In `user_id,tag,action`, the third column was ignored and each `remove` added its user | Without an `op` column, that value in any ignored column is an error. Other words, such as `delete`, are still ignored | `ImportReadersTest` |
+| The sample for the header could end inside the name `op`, with the same effect | The header must end inside the sample | `ImportReadersTest` |
+| Kafka commits had no leader epoch, by which a restarted consumer detects that an unclean election has replaced records before its offset | They carry it | `KafkaIngestTest`, for the commit only; its one broker cannot truncate a log |
+| Commits stopped before a transaction's marker. Once that expired, the consumer reported lost updates and demanded a new group | It commits the consumer's next position | `KafkaIngestTest` |
+
+No error was found in the [one-round commit](one-round-commit.md), the shared deltas of a split, delayed applying, the evidence of
+rollbacks, the copying of records or the pruning of breakdowns. Seeds 7,100,000 to 7,102,999 of the simulator passed at 6c89205.
+
+### Tests that had changed
+
+| Change | Verdict |
+|---|---|
+| The split scenario cut the power after 400 ms instead of 100 | Weaker: it skipped the new state in which the commit index is not stored. It now runs both, and checks the attested index |
+| `RaftNodeTest` checked a follower's commit index instead of the leader's when only one disk works | Weaker. It checks both |
+| The random histories continued only one half of a split | A gap since the halves share deltas. They now alternate; 700 histories passed |
+| The move scenario removes the conditional commit index from messages | As strict: it still asserts that the new leader lags |
+| The delegate test fails n3 instead of n7 | As strict: n3 is now the first root |
+
+### Sources
+
+| Source | Compared with | Result |
+|---|---|---|
+| RoaringFormatSpec, `README.md` at 04cd323 | `RoaringReader`, `RoaringEncoder` | They agree |
+| kafka-clients 4.4.0: `KafkaConsumer`, `ConsumerRecords`, `ConsumerUtils`, `LogTruncationException` | Commits | The two findings above |
+| FastCSV 4.1.0: `RelaxedCsvParser` | Line counts in quoted fields, and a quote that is open at the end of a block | They agree |
+| JDK 25: `FileChannel.map`, `UnixFileAttributes`, `MethodHandles.filterArguments` | Mappings, file identity, the codec's field order | They agree; the guarantees lacked the case without birth times |
+| Linux `fsync(2)` | `DirectoryDisk`, `PrivateFiles` | `fdatasync` covers the size, and each new name is synced through its directory |
+| Netty: `ByteToMessageDecoder` at 019cdca, which is not the release in use | `Connection`, `Frames` | They agree. The tests of node certificates pass with BoringSSL |
+
+Three nodes of 72e5d4c loaded tags with 1,100 and 1,270 members per chunk, which that commit stores as arrays and later ones as
+bitsets. After a restart on 6c89205, five counts were unchanged, also after another split. Of 64 variants of a CSV file and an ID
+list, none was misread.
+
 ## Known limits
 
 - **A node that is restored from a block snapshot can lose acknowledged writes** if no node that heard from it since is reachable.
   Only a note in the guarantees covers this. A fix would wait for those peers at each start, and so cost availability.
-- Nodes learn of a restore through the controller, so for up to two seconds after its start others still serve.
-- A save is not limited in CPU time. One with 1,024 wide patterns occupies its ranges for long, also at a replay.
+- **A segment file that changes under a running node gives wrong counts until the scrub reaches it.** A checksum per read needs a
+  new file format and a second pass over every byte of a count. Watching modification times would find only another program's
+  writes, not a disk's errors. Neither was built or measured.
+- A node that was unreachable at the start of a restore serves for up to two seconds after its return.
+- The Java client recognizes the repetition of an import by its first 64 KiB. Another import with the same start can take the
+  failed one's producer, and the repetition then fences nothing.
 - If the first three hosts of `deploy/cluster` all lose their disks, its `start` can begin to found a second cluster on them.
   That cluster never becomes ready while other hosts are listed, but their data directories must then be emptied again.
 - On a file system without birth times the JDK reports the modification time instead, so each restart looks like a copy.

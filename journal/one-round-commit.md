@@ -31,7 +31,7 @@ entries exceed 256 KiB or its fsync is not done by the next tick. So an import a
 ## Why it is safe
 
 **The inference is the leader's own decision, taken earlier.** Raft commits an index once a majority of the latest
-configuration has stored it in the leader's term. It does not matter who notices. The design notes warn that most readings of
+configuration has stored it in the leader's term. It does not matter who notices. Most readings of
 this shortcut are unsafe, and all of those let the follower judge the situation. Here the leader judges it, and sets the
 field only if:
 
