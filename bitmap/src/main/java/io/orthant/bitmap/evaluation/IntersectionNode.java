@@ -103,14 +103,37 @@ final class IntersectionNode implements Node {
         for (UnionClause clause : clauses) {
             clause.evaluateNodes();
         }
+        reducePassOperands();
+        FusedPass pass = workspace.pass;
         for (int index = 0; index < clauses.length; index++) {
-            if (clauses[index].maxCardinality > 0) {
-                clauses[index].addToPass();
-                workspace.pass.endClause(index == unionCount);
+            if (clauses[index].maxCardinality == 0) {
+                continue;
             }
+            if (pass.isFull()) {
+                long partialResult = scratch.push();
+                pass.execute(partialResult);
+                pass.addOperand(partialResult);
+                pass.endClause(false);
+            }
+            clauses[index].addToPass();
+            pass.endClause(index == unionCount);
         }
-        workspace.loader.flush();
+        return pass.execute(target);
+    }
 
-        return workspace.pass.execute(target);
+    /** Unites the widest clauses until all operands fit one pass, or until no clause has more than one. */
+    private void reducePassOperands() {
+        while (true) {
+            UnionClause widest = clauses[0];
+            int operandCount = 0;
+            for (UnionClause clause : clauses) {
+                operandCount += clause.passOperandCount;
+                widest = clause.passOperandCount > widest.passOperandCount ? clause : widest;
+            }
+            if (operandCount <= FusedPass.MAX_OPERANDS || widest.passOperandCount == 1) {
+                return;
+            }
+            widest.uniteBitsets();
+        }
     }
 }

@@ -15,8 +15,6 @@ import io.orthant.bitmap.storage.TagCursor;
  * one tag after another into a table, concatenates their short lists, and then needs one row of that table per chunk.
  */
 final class UnionClause {
-    /** Fewer bitsets per store do not keep enough loads in flight, so they are loaded together with other clauses'. */
-    private static final int MIN_UNITED_COUNT = 3;
     /** The chunks of a window share one block for their short lists. */
     private static final int LIST_BYTES = Bitsets.BYTES / TagCursor.WINDOW_CHUNKS;
 
@@ -45,10 +43,15 @@ final class UnionClause {
     private long chunkIndex;
     private int row;
     private long list;
-    private long nodeResults;
+    /** 0, or the scratch bitset that collects the nodes, the united bitsets and the lists. */
+    private long accumulator;
+    /** The bitsets of the row that are not in the accumulator. */
+    private int bitsetCount;
 
     /** After {@link #load}: an upper bound of the cardinality, {@link Bitsets#BITS} unless all operands are lists. */
     int maxCardinality;
+    /** After {@link #evaluateNodes}: how many operands {@link #addToPass} adds. */
+    int passOperandCount;
 
     UnionClause(Workspace workspace, Operands operands) {
         this.workspace = workspace;
@@ -136,42 +139,47 @@ final class UnionClause {
 
     /** Precedes {@link #addToPass} of all clauses, since nested nodes use the same pass. Pushes a scratch block or none. */
     void evaluateNodes() {
-        nodeResults = 0;
-        if (maxCardinality > 0 && operands.loadedNodeCount > 0) {
-            nodeResults = scratch.pushCleared();
-            operands.addNodesTo(nodeResults, scratch);
+        bitsetCount = (int) workspace.table[row + BITSET_COUNT];
+        accumulator = 0;
+        if (operands.loadedNodeCount > 0) {
+            accumulator = scratch.pushCleared();
+            operands.addNodesTo(accumulator, scratch);
         }
+        passOperandCount = bitsetCount + (accumulator != 0 || hasListsOrOthers() ? 1 : 0);
+    }
+
+    /** Reduces several pass operands to one. Pushes a scratch block or none. */
+    void uniteBitsets() {
+        BitsetUnion union = workspace.union;
+        if (accumulator == 0) {
+            accumulator = scratch.push();
+        } else {
+            union.add(accumulator);
+        }
+        for (int index = 0; index < bitsetCount; index++) {
+            union.add(workspace.table[row + BITSETS + index]);
+        }
+        union.writeTo(accumulator);
+        bitsetCount = 0;
+        passOperandCount = 1;
     }
 
     /** Adds the union as operands to the workspace's pass. Pushes a scratch block or none. */
     void addToPass() {
-        long[] table = workspace.table;
-        int bitsetCount = (int) table[row + BITSET_COUNT];
-        long bitset = nodeResults;
-        if (bitsetCount >= MIN_UNITED_COUNT) {
-            BitsetUnion union = workspace.union;
-            if (bitset == 0) {
-                bitset = scratch.push();
-            } else {
-                union.add(bitset);
-            }
-            for (int index = 0; index < bitsetCount; index++) {
-                union.add(table[row + BITSETS + index]);
-            }
-            union.writeTo(bitset);
-        } else {
-            for (int index = 0; index < bitsetCount; index++) {
-                workspace.loader.add(table[row + BITSETS + index]);
-                workspace.pass.addOperand(table[row + BITSETS + index]);
-            }
-            if (bitset == 0 && (table[row + VALUE_COUNT] | table[row + OTHER_COUNT]) != 0) {
-                bitset = scratch.pushCleared();
-            }
+        for (int index = 0; index < bitsetCount; index++) {
+            workspace.pass.addOperand(workspace.table[row + BITSETS + index]);
         }
-        if (bitset != 0) {
-            workspace.pass.addOperand(bitset);
-            addListsAndOthersTo(bitset);
+        if (accumulator == 0 && hasListsOrOthers()) {
+            accumulator = scratch.pushCleared();
         }
+        if (accumulator != 0) {
+            workspace.pass.addOperand(accumulator);
+            addListsAndOthersTo(accumulator);
+        }
+    }
+
+    private boolean hasListsOrOthers() {
+        return (workspace.table[row + VALUE_COUNT] | workspace.table[row + OTHER_COUNT]) != 0;
     }
 
     private void addListsAndOthersTo(long bitset) {
@@ -209,42 +217,38 @@ final class UnionClause {
         }
         long[] containers = workspace.containers;
         for (int tagIndex = 0; tagIndex < operands.tags.length; tagIndex++) {
-            TagCursor tag = operands.tags[tagIndex];
-            if (tag.readWindow(windowStart, containers)) {
-                for (int offset = 0; offset < TagCursor.WINDOW_CHUNKS; offset++) {
-                    if (containers[offset] != 0) {
-                        addContainer(table, offset, containers[offset]);
-                    }
+            int layeredChunks = operands.tags[tagIndex].readWindow(windowStart, containers);
+            for (int offset = 0; offset < TagCursor.WINDOW_CHUNKS; offset++) {
+                if (containers[offset] != 0) {
+                    addContainer(table, offset, containers[offset]);
                 }
-            } else {
-                addLayers(table, tag, tagIndex);
+            }
+            for (; layeredChunks != 0; layeredChunks &= layeredChunks - 1) {
+                addLayers(table, Integer.numberOfTrailingZeros(layeredChunks), tagIndex);
             }
         }
     }
 
-    private void addLayers(long[] table, TagCursor tag, int tagIndex) {
-        long end = Math.min(windowStart + TagCursor.WINDOW_CHUNKS, tag.getLastChunk() + 1);
-        for (long chunk = tag.findNextChunk(windowStart); chunk < end; chunk++) {
-            int cardinality = tag.load(chunk);
-            if (cardinality == 0) {
-                continue;
-            }
-            int offset = (int) (chunk - windowStart);
-            int start = firstRow + offset * rowLength;
-            int valueCount = (int) table[start + VALUE_COUNT];
-            long container = tag.getMappedContainer();
-            if (container != 0) {
-                addContainer(table, offset, container);
-            } else if (valueCount + cardinality <= listCapacity) {
-                table[start + VALUE_COUNT] = tag.isConcatenation()
-                        ? tag.appendLists(locateList(offset), valueCount)
-                        : tag.appendValues(locateList(offset), valueCount);
-                // Removes may leave nothing, and a row with a positive bound must have an operand for the pass.
-                table[start + MAX_CARDINALITY] += table[start + VALUE_COUNT] - valueCount;
-            } else {
-                table[start + rowLength - (int) ++table[start + OTHER_COUNT]] = ~tagIndex;
-                table[start + MAX_CARDINALITY] += cardinality;
-            }
+    private void addLayers(long[] table, int offset, int tagIndex) {
+        TagCursor tag = operands.tags[tagIndex];
+        int cardinality = tag.load(windowStart + offset);
+        if (cardinality == 0) {
+            return;
+        }
+        int start = firstRow + offset * rowLength;
+        int valueCount = (int) table[start + VALUE_COUNT];
+        long container = tag.getMappedContainer();
+        if (container != 0) {
+            addContainer(table, offset, container);
+        } else if (valueCount + cardinality <= listCapacity) {
+            table[start + VALUE_COUNT] = tag.isConcatenation()
+                    ? tag.appendLists(locateList(offset), valueCount)
+                    : tag.appendValues(locateList(offset), valueCount);
+            // Removes may leave nothing, and a row with a positive bound must have an operand for the pass.
+            table[start + MAX_CARDINALITY] += table[start + VALUE_COUNT] - valueCount;
+        } else {
+            table[start + rowLength - (int) ++table[start + OTHER_COUNT]] = ~tagIndex;
+            table[start + MAX_CARDINALITY] += cardinality;
         }
     }
 

@@ -37,6 +37,7 @@ final class WarmUp {
             "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
             "? OR ? OR ? OR ? OR ? OR ? OR ? OR ?",
             "ANY(t1*) OR t2 OR t3 OR ?",
+            "(t1 OR t2 OR ?) AND (t3 OR t4 OR ?) AND NOT (t5 OR ? OR ?)",
             "NOT ?",
             "(? AND ?) OR (? XOR ?) OR AT_LEAST(2, ?, ?, ?)",
             "? AND ANY(t6*)");

@@ -6,101 +6,130 @@ import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
 
-import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /**
- * Computes an intersection of clauses, each a possibly negated union of bitsets, in registers and in one pass. For one
- * thread. Operands from files should have gone through a {@link BitsetLoader}.
+ * Computes an intersection of clauses, each a union of bitsets, in one pass straight from memory. The last clause may be
+ * negated. For one thread.
  */
 public final class FusedPass {
-    private static final int STEP_BYTES = 4 * VECTOR_BYTES;
+    /** With more, the loop would exceed the JIT's limit on nodes, and allocate its vectors (journal/evaluator.md). */
+    public static final int MAX_OPERANDS = 8;
 
-    // An operand is two longs: its address and one of these codes.
-    private static final int OPERAND_LONGS = 2;
-    private static final long CLAUSE_CONTINUES = 1;
-    private static final long CLAUSE_ENDS = 0;
-    private static final long NEGATED_CLAUSE_ENDS = -1;
+    private final long[] operands = new long[MAX_OPERANDS];
+    private int count;
+    /** Has a bit at the index after each clause's last operand. */
+    private int clauseEnds;
 
-    private long[] operands = new long[32 * OPERAND_LONGS];
-    private int length;
+    private boolean isLastNegated;
 
     /** Adds {@code bitset} to the current clause. */
     public void addOperand(long bitset) {
-        if (length == operands.length) {
-            operands = Arrays.copyOf(operands, 2 * length);
-        }
-        operands[length] = bitset;
-        operands[length + 1] = CLAUSE_CONTINUES;
-        length += OPERAND_LONGS;
+        operands[count++] = bitset;
     }
 
-    /** Ends the current clause, which must have an operand. */
+    /** Ends the current clause, which must have an operand. No clause may follow a negated one. */
     public void endClause(boolean isNegated) {
-        operands[length - 1] = isNegated ? NEGATED_CLAUSE_ENDS : CLAUSE_ENDS;
+        clauseEnds |= 1 << count;
+        isLastNegated = isNegated;
+    }
+
+    public boolean isFull() {
+        return count == MAX_OPERANDS;
     }
 
     /** Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass. */
     public int execute(long target) {
-
-        int cardinality = combineOperands(operands, length, target);
+        int cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target);
         reset();
         return cardinality;
     }
 
     public void reset() {
-        length = 0;
+        count = 0;
+        clauseEnds = 0;
     }
 
-    /** Unrolled by hand, because vectors stay in registers only as local variables of one method. */
-    private static int combineOperands(long[] operands, int length, long target) {
-        LongVector zero = LongVector.zero(SPECIES);
+    /**
+     * Each operand has a load instruction of its own, because an inner loop over the operands reads memory a quarter more
+     * slowly. An operand's mask is set if it continues the clause of the previous one.
+     */
+    @SuppressWarnings("LabelledBreakTarget") // One condition per operand compiles to slower code.
+    private static int combineOperands(long[] operands, int count, int clauseEnds, long negationBits, long target) {
+        long stream0 = operands[0] & ADDRESS_MASK;
+        long stream1 = operands[1] & ADDRESS_MASK;
+        long stream2 = operands[2] & ADDRESS_MASK;
+        long stream3 = operands[3] & ADDRESS_MASK;
+        long stream4 = operands[4] & ADDRESS_MASK;
+        long stream5 = operands[5] & ADDRESS_MASK;
+        long stream6 = operands[6] & ADDRESS_MASK;
+        long stream7 = operands[7] & ADDRESS_MASK;
+        VectorMask<Long> mask1 = SPECIES.maskAll((clauseEnds & 1 << 1) == 0);
+        VectorMask<Long> mask2 = SPECIES.maskAll((clauseEnds & 1 << 2) == 0);
+        VectorMask<Long> mask3 = SPECIES.maskAll((clauseEnds & 1 << 3) == 0);
+        VectorMask<Long> mask4 = SPECIES.maskAll((clauseEnds & 1 << 4) == 0);
+        VectorMask<Long> mask5 = SPECIES.maskAll((clauseEnds & 1 << 5) == 0);
+        VectorMask<Long> mask6 = SPECIES.maskAll((clauseEnds & 1 << 6) == 0);
+        VectorMask<Long> mask7 = SPECIES.maskAll((clauseEnds & 1 << 7) == 0);
+        long output = target & ADDRESS_MASK;
         LongVector ones = LongVector.broadcast(SPECIES, -1L);
-        LongVector counts = zero;
-        for (int offset = 0; offset < Bitsets.BYTES; offset += STEP_BYTES) {
-            LongVector result0 = ones;
-            LongVector result1 = ones;
-            LongVector result2 = ones;
-            LongVector result3 = ones;
-            int index = 0;
-            do {
-                LongVector union0 = zero;
-                LongVector union1 = zero;
-                LongVector union2 = zero;
-                LongVector union3 = zero;
-                long code;
-                do {
-                    long bits = (operands[index] + offset) & ADDRESS_MASK;
-                    code = operands[index + 1];
-                    index += OPERAND_LONGS;
-                    union0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits, ORDER)
-                            .or(union0);
-                    union1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + VECTOR_BYTES, ORDER)
-                            .or(union1);
-                    union2 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + 2L * VECTOR_BYTES, ORDER)
-                            .or(union2);
-                    union3 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, bits + 3L * VECTOR_BYTES, ORDER)
-                            .or(union3);
-                } while (code == CLAUSE_CONTINUES);
-                LongVector negation = LongVector.broadcast(SPECIES, code);
-                result0 = union0.lanewise(VectorOperators.XOR, negation).and(result0);
-                result1 = union1.lanewise(VectorOperators.XOR, negation).and(result1);
-                result2 = union2.lanewise(VectorOperators.XOR, negation).and(result2);
-                result3 = union3.lanewise(VectorOperators.XOR, negation).and(result3);
-            } while (index < length);
-            if (target != 0) {
-                long address = (target + offset) & ADDRESS_MASK;
-                result0.intoMemorySegment(ADDRESS_SPACE, address, ORDER);
-                result1.intoMemorySegment(ADDRESS_SPACE, address + VECTOR_BYTES, ORDER);
-                result2.intoMemorySegment(ADDRESS_SPACE, address + 2L * VECTOR_BYTES, ORDER);
-                result3.intoMemorySegment(ADDRESS_SPACE, address + 3L * VECTOR_BYTES, ORDER);
+        LongVector negation = LongVector.broadcast(SPECIES, negationBits);
+        LongVector counts = LongVector.zero(SPECIES);
+        for (int offset = 0; offset < Bitsets.BYTES; offset += VECTOR_BYTES) {
+            LongVector result = ones;
+            LongVector union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER);
+            clauses:
+            {
+                if (count == 1) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask1);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask1);
+                if (count == 2) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask2);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask2);
+                if (count == 3) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask3);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream3 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask3);
+                if (count == 4) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask4);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream4 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask4);
+                if (count == 5) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask5);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream5 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask5);
+                if (count == 6) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask6);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream6 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask6);
+                if (count == 7) {
+                    break clauses;
+                }
+                result = union.and(result).blend(result, mask7);
+                union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream7 + offset, ORDER)
+                        .lanewise(VectorOperators.OR, union, mask7);
             }
-            counts = result0.lanewise(VectorOperators.BIT_COUNT)
-                    .add(result1.lanewise(VectorOperators.BIT_COUNT))
-                    .add(result2.lanewise(VectorOperators.BIT_COUNT))
-                    .add(result3.lanewise(VectorOperators.BIT_COUNT))
-                    .add(counts);
+            result = negation.lanewise(VectorOperators.XOR, union).and(result);
+            if (output != 0) {
+                result.intoMemorySegment(ADDRESS_SPACE, output + offset, ORDER);
+            }
+            counts = result.lanewise(VectorOperators.BIT_COUNT).add(counts);
         }
         return (int) counts.reduceLanes(VectorOperators.ADD);
     }

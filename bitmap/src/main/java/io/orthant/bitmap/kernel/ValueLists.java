@@ -7,6 +7,7 @@ import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
 
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Operations on lists of 16-bit values, given by address and count. A list need not be sorted unless stated. The loops
@@ -19,6 +20,11 @@ public final class ValueLists {
     public static final int OVERRUN_BYTES = Math.max(64, VECTOR_BYTES);
 
     private static final int SCATTER_STEP = 8;
+
+    private static final int VECTOR_BITS = VECTOR_BYTES * Byte.SIZE;
+    /** The index of each lane's first bit in a vector. */
+    private static final long[] LANE_STARTS =
+            LongVector.zero(SPECIES).addIndex(Long.SIZE).toArray();
 
     private ValueLists() {}
 
@@ -77,10 +83,32 @@ public final class ValueLists {
         }
     }
 
-    /** Sets the bits of {@code count / 2} runs, each a first and a last value. */
+    /**
+     * Sets the bits of {@code count / 2} runs, each a first and a last value. Each iteration fills one vector of one run,
+     * since the end of an inner loop per run would be mispredicted.
+     */
     public static void scatterRuns(long bitset, long bounds, int count) {
-        for (int index = 0; index + 1 < count; index += 2) {
-            Bitsets.setRange(bitset, getValue(bounds, index), getValue(bounds, index + 1));
+        LongVector ones = LongVector.broadcast(SPECIES, -1L);
+        LongVector zero = LongVector.zero(SPECIES);
+        LongVector laneStarts = LongVector.fromArray(SPECIES, LANE_STARTS, 0);
+        for (int index = 0, filledBits = 0; index + 1 < count; ) {
+            int vectorStart = (getValue(bounds, index) & -VECTOR_BITS) + filledBits;
+            long first = getValue(bounds, index) - (long) vectorStart;
+            long last = getValue(bounds, index + 1) - (long) vectorStart;
+            LongVector lowZeros =
+                    LongVector.broadcast(SPECIES, first).sub(laneStarts).max(zero);
+            LongVector highZeros = LongVector.broadcast(SPECIES, Long.SIZE - 1 - last)
+                    .add(laneStarts)
+                    .max(zero);
+            long address = (bitset + (vectorStart >>> 3)) & ADDRESS_MASK;
+            ones.lanewise(VectorOperators.LSHL, lowZeros)
+                    .and(ones.lanewise(VectorOperators.LSHR, highZeros))
+                    .blend(zero, lowZeros.or(highZeros).compare(VectorOperators.GT, Long.SIZE - 1L))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER))
+                    .intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+            int continuationMask = (int) (VECTOR_BITS - 1 - last) >> 31;
+            filledBits = (filledBits + VECTOR_BITS) & continuationMask;
+            index += 2 & ~continuationMask;
         }
     }
 

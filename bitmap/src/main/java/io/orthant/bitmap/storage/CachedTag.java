@@ -101,7 +101,7 @@ final class CachedTag {
 
     /** Reads what a lookup and an update read first; the result means nothing. Needs no lock, as slabs are never freed. */
     int prefetchHeader() {
-        return name.length + lockState + Memory.touch(address, 2 * Bitsets.ALIGNMENT);
+        return name.length + lockState + Memory.getByte(address) + Memory.getByte(address + Bitsets.ALIGNMENT);
     }
 
     /** Returns whether the caller may read the tag as of {@code version}, until it calls {@link #release}. Its {@code sameKey} equals {@link #key}, but is in the CPU cache. */

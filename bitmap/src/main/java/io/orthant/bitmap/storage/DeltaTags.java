@@ -138,6 +138,10 @@ final class DeltaTags {
     /** Follows the pointers of all keys step by step, without branching on what it loads; the result means nothing. */
     int prefetch(TagKey[] keys) {
         long[] table = slots;
+        int sum = 0;
+        for (TagKey key : keys) {
+            sum += (int) table[key.hash & (table.length - 1)];
+        }
         int[] addresses = new int[keys.length];
         for (int index = 0; index < keys.length; index++) {
             int hash = keys[index].hash;
@@ -148,9 +152,11 @@ final class DeltaTags {
             }
         }
         for (int index = 0; index < keys.length; index++) {
-            addresses[index] = memory.get(memory.get(addresses[index] + GENERATION) + ROOT);
+            addresses[index] = memory.get(addresses[index] + GENERATION);
         }
-        int sum = 0;
+        for (int index = 0; index < keys.length; index++) {
+            addresses[index] = memory.get(addresses[index] + ROOT);
+        }
         for (int root : addresses) {
             sum += memory.get(root + ChunkTree.KIND);
         }

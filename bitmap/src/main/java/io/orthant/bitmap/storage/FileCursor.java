@@ -71,21 +71,13 @@ final class FileCursor extends LayerCursor {
         if (index < 0 || index >= entryCount || (keyBytes != 0 && getKey((int) index) != key)) {
             return false;
         }
-        int entry = Memory.getInt(entries + index * Integer.BYTES);
-        int start = getEnd((int) index - 1);
-        int end = entry & ENTRY_END_MASK;
+        int entry = getEntry((int) index);
         encoding = entry >>> ENTRY_END_BITS;
         if (encoding == SegmentFormat.ABSENT) {
             return false;
         }
-        // A bitset is aligned by padding in front of it.
-        length = encoding == Containers.BITSET ? Containers.BITSET_LENGTH : end - start;
-        payload = payloads + (long) (end - length) * Character.BYTES;
-        SegmentFile segment = Objects.requireNonNull(file);
-        segment.checkEnd(payloads + (long) end * Character.BYTES);
-        if (length < 0 || length > Math.min(end, ValueLists.MAX_COUNT)) {
-            throw segment.createDamageError();
-        }
+        length = computeLength(entry, getEnd((int) index - 1));
+        payload = locatePayload(entry, length);
         removeCount = 0;
         addCount = 0;
         if (encoding == SegmentFormat.EDITS) {
@@ -93,7 +85,7 @@ final class FileCursor extends LayerCursor {
             removeCount = Memory.getChar(payload);
             addCount = length - 1 - removeCount;
             if (addCount < 0) {
-                throw segment.createDamageError();
+                throw Objects.requireNonNull(file).createDamageError();
             }
         }
         return true;
@@ -101,12 +93,8 @@ final class FileCursor extends LayerCursor {
 
     @Override
     long findNextChunk(long from) {
-        long key = Math.max(0, from - firstChunk);
-        if (keyBytes == 0) {
-            return key < entryCount ? firstChunk + key : TagCursor.NO_CHUNK;
-        }
-        int index = findPosition(key);
-        return index < entryCount ? firstChunk + getKey(index) : TagCursor.NO_CHUNK;
+        int index = findEntry(from);
+        return index < entryCount ? getChunkIndex(index) : TagCursor.NO_CHUNK;
     }
 
     @Override
@@ -159,8 +147,7 @@ final class FileCursor extends LayerCursor {
 
     @Override
     int prefetch(long from) {
-        long key = Math.max(0, from - firstChunk);
-        int first = keyBytes == 0 ? (int) Math.min(key, entryCount) : findPosition(key);
+        int first = findEntry(from);
         int start = getEnd(first - 1);
         int byteCount = (getEnd(Math.min(first + TagCursor.WINDOW_CHUNKS, entryCount) - 1) - start) * Character.BYTES;
         if (byteCount <= 0 || byteCount > MAX_PREFETCH_BYTES) {
@@ -171,23 +158,36 @@ final class FileCursor extends LayerCursor {
         return Memory.touch(address, byteCount);
     }
 
-    /** See {@link TagCursor#readWindow}. */
-    boolean readWindow(long from, long[] containers) {
-        for (int index = 0; index < containers.length; index++) {
-            boolean isPresent = seek(from + index);
-            if (isPresent && encoding == NO_CONTAINER) {
-                return false;
-            }
-            containers[index] = isPresent ? MappedContainer.pack(encoding, payload, length) : 0;
+    /** Does {@link TagCursor#readWindow} for the chunks in {@code [from, to)} of a window; skips those without an entry. */
+    int readWindow(long from, long to, long[] containers) {
+        int editedChunks = 0;
+        int fromIndex = findEntry(from);
+        int toIndex = keyBytes == 0 ? findEntry(to) : fromIndex;
+        while (toIndex < entryCount && getChunkIndex(toIndex) < to) {
+            toIndex++;
         }
-        return true;
+        position = toIndex;
+        int start = getEnd(fromIndex - 1);
+        for (int index = fromIndex; index < toIndex; index++) {
+            int offset = (int) getChunkIndex(index) & (TagCursor.WINDOW_CHUNKS - 1);
+            int entry = getEntry(index);
+            int payloadLength = computeLength(entry, start);
+            if (entry >>> ENTRY_END_BITS == SegmentFormat.EDITS) {
+                editedChunks |= 1 << offset;
+            } else {
+                containers[offset] = MappedContainer.pack(
+                        entry >>> ENTRY_END_BITS, locatePayload(entry, payloadLength), payloadLength);
+            }
+            start = entry & ENTRY_END_MASK;
+        }
+        return editedChunks;
     }
 
     /** Returns the extents of the open record. */
     Extents locateRecord() {
         boolean hasBitset = false;
         for (int index = 0; index < entryCount; index++) {
-            hasBitset |= Memory.getInt(entries + (long) index * Integer.BYTES) >>> ENTRY_END_BITS == Containers.BITSET;
+            hasBitset |= getEntry(index) >>> ENTRY_END_BITS == Containers.BITSET;
         }
         int payloadBytes = getEnd(entryCount - 1) * Character.BYTES;
         Objects.requireNonNull(file).checkEnd(payloads + payloadBytes);
@@ -196,9 +196,40 @@ final class FileCursor extends LayerCursor {
                 firstChunk, firstChunk + lastKey, entryCount, keyBytes, hasBitset, entries, payloads, payloadBytes);
     }
 
+    /** Returns the index of the first entry from the chunk {@code from} on, or {@link #entryCount}. */
+    private int findEntry(long from) {
+        long key = Math.max(0, from - firstChunk);
+        return keyBytes == 0 ? (int) Math.min(key, entryCount) : findPosition(key);
+    }
+
+    private int getEntry(int index) {
+        return Memory.getInt(entries + (long) index * Integer.BYTES);
+    }
+
+    private long getChunkIndex(int index) {
+        return firstChunk + (keyBytes == 0 ? index : getKey(index));
+    }
+
+    /** Returns the length of an entry's payload, which it checks. The previous payload ends at {@code start}. */
+    private int computeLength(int entry, int start) {
+        int end = entry & ENTRY_END_MASK;
+        // A bitset is aligned by padding in front of it.
+        int payloadLength = entry >>> ENTRY_END_BITS == Containers.BITSET ? Containers.BITSET_LENGTH : end - start;
+        SegmentFile segment = Objects.requireNonNull(file);
+        segment.checkEnd(payloads + (long) end * Character.BYTES);
+        if (payloadLength < 0 || payloadLength > Math.min(end, ValueLists.MAX_COUNT)) {
+            throw segment.createDamageError();
+        }
+        return payloadLength;
+    }
+
+    private long locatePayload(int entry, int payloadLength) {
+        return payloads + (long) ((entry & ENTRY_END_MASK) - payloadLength) * Character.BYTES;
+    }
+
     /** Returns the end of an entry's payload in 16-bit units; 0 for index -1. */
     private int getEnd(int index) {
-        return index < 0 ? 0 : Memory.getInt(entries + (long) index * Integer.BYTES) & ENTRY_END_MASK;
+        return index < 0 ? 0 : getEntry(index) & ENTRY_END_MASK;
     }
 
     private long locateAdds() {

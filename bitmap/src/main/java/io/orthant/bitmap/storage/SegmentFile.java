@@ -24,9 +24,6 @@ public final class SegmentFile extends Layer {
     /** Checksummed at a time, since the JVM cannot reach a safepoint meanwhile. */
     private static final int CHECKSUM_STEP_BYTES = 1 << 20;
 
-    /** Half a cache line of slots, which holds most tags. */
-    private static final int PREFETCH_PROBE_COUNT = 4;
-
     /** The header and directory of a record with 16 chunks, and the first payloads. */
     private static final int PREFETCH_BYTES = 256;
 
@@ -111,21 +108,7 @@ public final class SegmentFile extends Layer {
 
     /** Returns the address of a tag's record, or 0. */
     long findRecord(TagKey key) {
-        int slot = SegmentFormat.getFirstSlot(key.hash, slotCount);
-        for (int probeCount = 0; probeCount < slotCount; probeCount++) {
-            long entry = Memory.getLong(slots + (long) slot * Long.BYTES);
-            if (entry == 0) {
-                break;
-            }
-            if ((int) (entry >>> 32) == key.hash) {
-                long record = locateRecord((int) entry);
-                if (hasName(record, key.name)) {
-                    return record;
-                }
-            }
-            slot = slot + 1 == slotCount ? 0 : slot + 1;
-        }
-        return 0;
+        return findCandidate(key, true);
     }
 
     static TagState getState(long record) {
@@ -182,24 +165,46 @@ public final class SegmentFile extends Layer {
 
     @Override
     int prefetch(TagKey[] keys) {
+        // The loops that miss the cache do nothing else, so that the misses of all keys overlap.
         int sum = 0;
         for (TagKey key : keys) {
-            sum += Memory.getByte(slots + (long) SegmentFormat.getFirstSlot(key.hash, slotCount) * Long.BYTES);
+            long slot = locateSlot(SegmentFormat.getFirstSlot(key.hash, slotCount));
+            // Probing may continue in the next cache line. The footer keeps this load inside the file.
+            sum += Memory.getByte(slot) + Memory.getByte(slot + FOOTER_BYTES);
         }
-        for (TagKey key : keys) {
-            long slot = slots + (long) SegmentFormat.getFirstSlot(key.hash, slotCount) * Long.BYTES;
-            // No branch may depend on these loads. The probes can reach the footer, which is longer than they are.
-            int storedOffset = 0;
-            for (int probe = 0; probe < PREFETCH_PROBE_COUNT; probe++) {
-                long entry = Memory.getLong(slot + (long) probe * Long.BYTES);
-                storedOffset |= (int) (entry & (((entry >>> 32) ^ Integer.toUnsignedLong(key.hash)) - 1) >> 63);
-            }
-            long record = start + Integer.toUnsignedLong(storedOffset) * RECORD_ALIGNMENT;
-            for (int offset = 0; offset < PREFETCH_BYTES; offset += Bitsets.ALIGNMENT) {
-                sum += Memory.getByte(Math.min(record + offset, recordsEnd));
+        long[] records = new long[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            records[index] = findCandidate(keys[index], false);
+        }
+        for (int offset = 0; offset < PREFETCH_BYTES; offset += Bitsets.ALIGNMENT) {
+            for (long record : records) {
+                sum += Memory.getByte(Math.clamp(record + offset, start, recordsEnd));
             }
         }
         return sum;
+    }
+
+    /** Returns the first record with the hash of {@code key}, or 0. Reads no record unless {@code comparesName}. */
+    private long findCandidate(TagKey key, boolean comparesName) {
+        int slot = SegmentFormat.getFirstSlot(key.hash, slotCount);
+        for (int probeCount = 0; probeCount < slotCount; probeCount++) {
+            long entry = Memory.getLong(locateSlot(slot));
+            if (entry == 0) {
+                break;
+            }
+            if ((int) (entry >>> 32) == key.hash) {
+                long record = locateRecord((int) entry);
+                if (!comparesName || hasName(record, key.name)) {
+                    return record;
+                }
+            }
+            slot = slot + 1 == slotCount ? 0 : slot + 1;
+        }
+        return 0;
+    }
+
+    private long locateSlot(int slot) {
+        return slots + (long) slot * Long.BYTES;
     }
 
     private TagKey readKey(int ordinal) {

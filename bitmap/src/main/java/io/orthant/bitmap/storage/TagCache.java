@@ -107,6 +107,9 @@ public final class TagCache {
             }
         }
         for (int position = 0; position < tagCount; position++) {
+            sum += tags[position].slot;
+        }
+        for (int position = 0; position < tagCount; position++) {
             sum += tags[position].prefetchHeader();
         }
         return sum + version.prefetchFiles(Arrays.copyOf(uncachedKeys, keys.length - tagCount));

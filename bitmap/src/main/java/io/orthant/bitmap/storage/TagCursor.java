@@ -162,26 +162,34 @@ public final class TagCursor extends TagChunk {
     }
 
     /**
-     * Sets each of {@code containers} to the {@link MappedContainer} of a chunk from {@code from} on, or to 0. Returns false
-     * if the chunks must be loaded one by one instead. Unloads the chunk.
+     * Sets each of {@code containers} to the {@link MappedContainer} of a chunk, or to 0. Unloads the chunk.
+     *
+     * @param windowStart the first chunk, a multiple of {@link #WINDOW_CHUNKS}
+     * @return a bit for each element that is 0 because its chunk needs {@link #load} instead
      */
-    public boolean readWindow(long from, long[] containers) {
+    public int readWindow(long windowStart, long[] containers) {
         chunkIndex = -1;
         if (cached != null) {
-            cached.readWindow(from, containers);
-            return true;
+            cached.readWindow(windowStart, containers);
+            return 0;
         }
-        return Integer.bitCount(tagLayers) == 1
-                && deletingLayers == 0
-                && from >= firstChunk
-                && from + containers.length - 1 <= lastChunk
-                && cursors[getLowest(tagLayers)] instanceof FileCursor file
-                && file.readWindow(from, containers);
-    }
-
-    /** Returns the last chunk of the version's interval, unless {@link #readWindow} succeeds. */
-    public long getLastChunk() {
-        return lastChunk;
+        Arrays.fill(containers, 0);
+        long from = Math.max(windowStart, firstChunk);
+        long to = Math.min(windowStart + WINDOW_CHUNKS, lastChunk + 1);
+        int layers = tagLayers;
+        int layeredChunks = 0;
+        if (layers != 0 && deletingLayers == 0 && cursors[getLowest(layers)] instanceof FileCursor file) {
+            layeredChunks = file.readWindow(from, to, containers);
+            layers &= layers - 1;
+        }
+        for (; layers != 0; layers &= layers - 1) {
+            LayerCursor cursor = cursors[getLowest(layers)];
+            for (long chunk = cursor.findNextChunk(from); chunk < to; chunk = cursor.findNextChunk(chunk + 1)) {
+                layeredChunks |= 1 << (int) (chunk - windowStart);
+                containers[(int) (chunk - windowStart)] = 0;
+            }
+        }
+        return layeredChunks;
     }
 
     /**

@@ -48,6 +48,59 @@ class KernelTest {
         }
     }
 
+    @Test
+    void combinesEveryPartitionOfOperandsIntoClauses() {
+        long[] operands = new long[FusedPass.MAX_OPERANDS];
+        for (int index = 0; index < operands.length; index++) {
+            operands[index] = scratch.push();
+            Memory.write(operands[index], random.longs(Bitsets.WORDS).toArray());
+        }
+        FusedPass pass = new FusedPass();
+        long target = scratch.push();
+        // Bit 0 of a shape negates its last clause, and each further bit ends a clause after that many operands.
+        for (int shape = 2; shape < 2 << operands.length; shape++) {
+            BitSet expected = readBitset(Bitsets.FULL);
+            BitSet union = new BitSet();
+            for (int count = 1; shape >>> count != 0; count++) {
+                pass.addOperand(operands[count - 1]);
+                union.or(readBitset(operands[count - 1]));
+                if ((shape >>> count & 1) != 0) {
+                    boolean isNegated = shape >>> count == 1 && (shape & 1) != 0;
+                    pass.endClause(isNegated);
+                    union.flip(0, isNegated ? Bitsets.BITS : 0);
+                    expected.and(union);
+                    union.clear();
+                }
+            }
+
+            assertThat(pass.execute(target)).as("shape %d", shape).isEqualTo(expected.cardinality());
+            assertThat(readBitset(target)).as("shape %d", shape).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void fillsRunsAcrossWordAndVectorBoundaries() {
+        int[] edges = {0, 1, 62, 63, 64, 127, 128, 255, 256, 511, 512, 513, 1023, 1024, 65_023, 65_024, 65_535};
+        long bounds = scratch.push();
+        for (int from = 0; from < edges.length; from++) {
+            for (int to = from; to < edges.length; to++) {
+                long bitset = scratch.pushCleared();
+                random.ints(500, 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(bitset, value));
+                BitSet expected = readBitset(bitset);
+                expected.set(edges[from], edges[to] + 1);
+                expected.set(30_000, 31_001);
+                Memory.write(bounds, new char[] {(char) edges[from], (char) edges[to], 30_000, 31_000}, 0, 4);
+
+                ValueLists.scatterRuns(bitset, bounds, 4);
+
+                assertThat(readBitset(bitset))
+                        .as("%d to %d", edges[from], edges[to])
+                        .isEqualTo(expected);
+                scratch.pop();
+            }
+        }
+    }
+
     private static BitSet readBitset(long bitset) {
         long[] words = new long[Bitsets.WORDS];
         Memory.read(bitset, words);
