@@ -28,6 +28,7 @@ final class Batcher {
         final ArrayDeque<Query> queries = new ArrayDeque<>();
         final Pacer pacer = new Pacer(loop, pacing, this::flush);
         int inFlightCount;
+        boolean hasExtraSlot;
 
         ScopeQueue(Scope scope) {
             this.scope = scope;
@@ -35,9 +36,12 @@ final class Batcher {
 
         /** Returns the number of messages that delay the next flush. */
         int flush() {
-            if (inFlightCount >= maxInFlightCount) {
+            boolean isHeld = burstGate.isInBurst() && queries.size() < MAX_BATCH_SIZE;
+            if (!hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
                 return 0;
             }
+            hasExtraSlot = false;
+            int queuedCount = queries.size();
             List<Query> taken = new ArrayList<>();
             while (taken.size() < MAX_BATCH_SIZE && !queries.isEmpty()) {
                 Query query = queries.remove();
@@ -47,6 +51,7 @@ final class Batcher {
                     taken.add(query);
                 }
             }
+            burstGate.recordStart(queuedCount - queries.size(), taken.size());
             if (taken.isEmpty()) {
                 if (inFlightCount == 0) {
                     queuesByScope.remove(scope, this);
@@ -57,11 +62,13 @@ final class Batcher {
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
             }
-            int messageCount = batchStarter.applyAsInt(new Batch(taken, this::releaseSlot));
+            int messageCount =
+                    batchStarter.applyAsInt(new Batch(taken, () -> releaseSlot(taken.size()), burstGate::isInBurst));
             return messageCount > maxUnpacedMessageCount ? messageCount : 0;
         }
 
-        void releaseSlot() {
+        void releaseSlot(int queryCount) {
+            burstGate.recordEnd(queryCount);
             inFlightCount--;
             if (inFlightCount == 0 || !queries.isEmpty()) {
                 pacer.requestFlush();
@@ -71,6 +78,7 @@ final class Batcher {
 
     private final EventLoop loop;
     private final Pacing pacing;
+    private final BurstGate burstGate;
     private final int maxInFlightCount;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
@@ -90,12 +98,19 @@ final class Batcher {
         loop = environment.loop();
         pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
+        burstGate = new BurstGate(loop, () -> {
+            for (ScopeQueue queue : queuesByScope.values()) {
+                queue.hasExtraSlot = true;
+                queue.pacer.requestFlush();
+            }
+        });
     }
 
     /** The caller bounds the number of unfinished queries. */
     void submitQuery(Query query) {
         ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
         queue.queries.add(query);
+        burstGate.recordArrival();
         queue.pacer.requestFlush();
     }
 }

@@ -9,7 +9,6 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Environment;
-import java.util.List;
 
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
 public final class Dispatcher {
@@ -53,9 +52,9 @@ public final class Dispatcher {
         if (query.mode() == Query.Mode.SHARED) {
             entryBatcher.submitQuery(query);
         } else if (query.mode() == Query.Mode.SHARED_BULK) {
-            bulkTree.startBatch(new Batch(List.of(query), () -> {}));
+            bulkTree.startBatch(new Batch(query));
         } else {
-            reader.startBatch(new Batch(List.of(query), () -> {}));
+            reader.startBatch(new Batch(query));
         }
     }
 

@@ -5,6 +5,7 @@ import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Queries with one scope and mode that travel together. All of them began before the batch was formed. */
@@ -12,9 +13,16 @@ public final class Batch {
     private final List<Query> queries;
     private final List<Job> jobs;
     private final long deadlineNanos;
+    private final BooleanSupplier isInBurst;
     private @Nullable Runnable slotReleaser;
 
-    public Batch(List<Query> queries, Runnable slotReleaser) {
+    /** Creates a batch that holds no slot. */
+    public Batch(Query query) {
+        this(List.of(query), () -> {}, () -> false);
+    }
+
+    public Batch(List<Query> queries, Runnable slotReleaser, BooleanSupplier isInBurst) {
+        this.isInBurst = isInBurst;
         this.queries = queries;
         this.slotReleaser = slotReleaser;
         jobs = new ArrayList<>(queries.size());
@@ -40,6 +48,11 @@ public final class Batch {
 
     public long getDeadlineNanos() {
         return deadlineNanos;
+    }
+
+    /** Returns whether this coordinator is serving a burst, which may have begun after this batch. */
+    boolean isInBurst() {
+        return isInBurst.getAsBoolean();
     }
 
     public boolean isAbandoned(long now) {

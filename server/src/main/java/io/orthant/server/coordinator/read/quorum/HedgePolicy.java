@@ -192,7 +192,9 @@ public final class HedgePolicy {
             long usualNanos = expectedNanos < 0 && attempt.isDelegation
                     ? Math.max(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS)
                     : expectedNanos;
-            if (usualNanos >= 0 && getAge(attempt) > usualNanos + usualNanos / 2 + PROBE_SLACK_NANOS) {
+            if (!batch.isInBurst()
+                    && usualNanos >= 0
+                    && getAge(attempt) > usualNanos + usualNanos / 2 + PROBE_SLACK_NANOS) {
                 detector.probeLateNode(attempt.nodeId);
             }
             if (attempt.isDelegation) {
@@ -204,6 +206,10 @@ public final class HedgePolicy {
             long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
             if (isSuspected && (!attempt.isExpensive || detector.isSilent(attempt.nodeId, silenceNanos))) {
                 return true;
+            }
+            if (batch.isInBurst()) {
+                // The nodes that answered before the burst reached them make all others look late.
+                return false;
             }
             // A hedge takes about as long as a request usually does, so an earlier one would seldom finish first.
             boolean isOverdue = getAge(attempt) > 2 * (expectedNanos >= 0 ? expectedNanos : typicalNanos);

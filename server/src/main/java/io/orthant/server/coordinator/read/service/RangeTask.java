@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeTask implements Runnable {
     /** Keeps a task near 10 ms, so that the other ranges of its first frame do not wait long for it. */
-    private static final int MAX_JOB_COUNT = 128;
+    private static final int MAX_JOB_COUNT = 64;
 
     private final WorkerLoad load;
     private final LocalReplica replica;
