@@ -119,8 +119,12 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                 output.printf("%nscenario %s", scenarios.get(index));
                 Scenario scenario = scenarios.get(index);
                 OrthantClient countClient = scenario == Scenario.ENDPOINT_PAUSE ? endpointClient : cluster.getClient();
-                Measurement measurement =
-                        measureScenario(run, countClient, player, scenario, index == 0 ? warmUpSeconds : 1);
+                Measurement measurement = measureScenario(
+                        run,
+                        countClient,
+                        player,
+                        scenario,
+                        index == 0 || scenario == Scenario.EXPORTS ? warmUpSeconds : 1);
                 report.printMeasurement(measurement);
                 report.printEvents(measurement, player.getEvents());
                 // A run that is interrupted keeps its samples, with no answer checked.

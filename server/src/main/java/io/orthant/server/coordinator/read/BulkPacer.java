@@ -39,16 +39,16 @@ public final class BulkPacer {
     static final long MAX_WAIT_NANOS = SECONDS.toNanos(4);
 
     /** Leaves room below the goal of 75 ms for the client's side, and for the time until the rate has fallen. */
-    static final long SLOW_COUNT_NANOS = MILLISECONDS.toNanos(40);
+    static final long SLOW_COUNT_NANOS = MILLISECONDS.toNanos(30);
 
     /** Longer than a slow count, so that one stall halves the rate once. */
     private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
-    /** Doubles the rate in half a second; it settles where about a sixth of the periods have a slow count. */
-    private static final double GROWTH_FACTOR = 1.15;
+    /** Doubles the rate in a second; it settles where about one period in eleven has a slow count. */
+    private static final double GROWTH_FACTOR = 1.07;
 
     /** Keeps bulk work going while counts are slow for another reason. On small VMs a step costs several times its estimate. */
-    static final double MIN_CORES_PER_WORKER = 0.01;
+    static final double MIN_CORES_PER_WORKER = 0.005;
 
     /** Unused rate is not kept above this, or twice the used one, so hundreds of exports cannot start at once. */
     private static final double START_CORES_PER_WORKER = 2 * MIN_CORES_PER_WORKER;
