@@ -10,7 +10,7 @@ import io.orthant.bitmap.storage.TagCursor;
 final class ChunkScan {
     private final Workspace workspace;
     private final Scratch scratch;
-    private final Node root;
+    private final IntersectionNode root;
     private final IdInterval interval;
     private final long lastChunk;
     // The workspace's cursors that this scan opened. An earlier scan of a shared pass prefetches the other ones.
@@ -46,6 +46,15 @@ final class ChunkScan {
      * @param target 0, or a bitset that receives the result if the cardinality is positive
      */
     int evaluateChunk(long target) {
+        return evaluateChunks(target, 1);
+    }
+
+    /** Advances by 1 to {@code maxChunkCount} chunks and returns the cardinality in them. */
+    int countSpan(int maxChunkCount) {
+        return evaluateChunks(0, maxChunkCount);
+    }
+
+    private int evaluateChunks(long target, int maxChunkCount) {
         if (chunkIndex >= nextPrefetchChunk) {
             nextPrefetchChunk = (chunkIndex & -TagCursor.WINDOW_CHUNKS) + TagCursor.WINDOW_CHUNKS;
             workspace.prefetchLists(fromCursor, toCursor, chunkIndex);
@@ -54,10 +63,17 @@ final class ChunkScan {
             chunkIndex = root.findNextChunk(chunkIndex + 1);
             return 0;
         }
-        long baseId = chunkIndex++ << IdInterval.CHUNK_BITS;
+        long baseId = chunkIndex << IdInterval.CHUNK_BITS;
         int first = (int) Math.max(0, interval.firstId() - baseId);
         int last = (int) Math.min(Bitsets.BITS - 1, interval.lastId() - baseId);
-        return last - first == Bitsets.BITS - 1 ? root.evaluate(target) : evaluatePartially(target, first, last);
+        if (last - first < Bitsets.BITS - 1) {
+            chunkIndex++;
+            return evaluatePartially(target, first, last);
+        }
+        long wholeChunkCount = (interval.lastId() - baseId + 1) >>> IdInterval.CHUNK_BITS;
+        int chunkCount = root.measureSpan((int) Math.min(maxChunkCount, wholeChunkCount));
+        chunkIndex += chunkCount;
+        return root.evaluateSpan(target, chunkCount);
     }
 
     private int evaluatePartially(long target, int first, int last) {

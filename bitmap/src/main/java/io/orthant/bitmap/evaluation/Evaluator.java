@@ -24,6 +24,9 @@ public final class Evaluator {
     /** The plans of one shared pass. The lists and bitsets of more would no longer fit the L2 cache. */
     private static final int MAX_SHARED_PLANS = 12;
 
+    /** With longer spans, the plans of a shared pass would evict each other's bitsets from the L2 cache. */
+    private static final int SHARED_SPAN_CHUNKS = 2;
+
     /** The estimated nanoseconds after which a page of a breakdown ends, so that counts can run in between. */
     private static final long MAX_PAGE_COST = 3_000_000;
 
@@ -69,7 +72,7 @@ public final class Evaluator {
         try (workspace) {
             long count = 0;
             for (ChunkScan scan = new ChunkScan(workspace, plan, version, interval); scan.hasChunk(); ) {
-                count += scan.evaluateChunk(0);
+                count += scan.countSpan(Bitsets.MAX_SPAN_CHUNKS);
             }
             return count;
         }
@@ -87,10 +90,11 @@ public final class Evaluator {
             }
             try (workspace) {
                 ChunkScan[] scans = openScans(plans.subList(from, to), version, interval);
+                int spanChunks = scans.length == 1 ? Bitsets.MAX_SPAN_CHUNKS : SHARED_SPAN_CHUNKS;
                 for (long chunk = findNextChunk(scans); chunk != TagCursor.NO_CHUNK; chunk = findNextChunk(scans)) {
                     for (int index = 0; index < scans.length; index++) {
                         if (scans[index].getChunkIndex() == chunk) {
-                            counts[from + index] += scans[index].evaluateChunk(0);
+                            counts[from + index] += scans[index].countSpan(spanChunks);
                         }
                     }
                 }

@@ -10,6 +10,9 @@ import java.util.Arrays;
 /**
  * An intersection of unions, minus a union. In a chunk where one union is small, its members are candidates that the
  * other clauses filter; otherwise all clauses go through one {@link FusedPass}.
+ *
+ * <p>Each loop over bitsets starts with a full memory latency. So a count combines a <em>span</em> at once: consecutive
+ * chunks in which the same tags have bitsets, at contiguous addresses.
  */
 final class IntersectionNode implements Node {
     /** Probing more candidates touches most cache lines of a bitset, and more slowly than streaming does. */
@@ -38,7 +41,6 @@ final class IntersectionNode implements Node {
 
     @Override
     public boolean load(long chunkIndex) {
-
         // An insertion sort from the previous chunk's order, which rarely changes.
         for (int position = 0; position < unionCount; position++) {
             int clause = order[position];
@@ -58,12 +60,32 @@ final class IntersectionNode implements Node {
 
     @Override
     public int evaluate(long target) {
-        int depth = scratch.getDepth();
-        boolean isLoneUnion = unionCount == 1 && clauses[unionCount].maxCardinality == 0;
-        int cardinality = clauses[order[0]].maxCardinality <= (isLoneUnion ? MAX_LONE_CANDIDATES : MAX_CANDIDATES)
-                ? filterCandidates(target)
-                : combineBitsets(target);
-        scratch.popTo(depth);
+        return evaluateSpan(target, 1);
+    }
+
+    /** Returns the length of the span that starts at the loaded chunk, from 1 to {@code maxChunkCount}. */
+    int measureSpan(int maxChunkCount) {
+        // The limit on clauses bounds the scratch memory.
+        if (maxChunkCount == 1 || clauses.length > FusedPass.MAX_OPERANDS || hasFewCandidates()) {
+            return 1;
+        }
+        boolean hasBitsets = false;
+        for (UnionClause clause : clauses) {
+            hasBitsets |= clause.hasBitsets();
+        }
+        int chunkCount = hasBitsets ? maxChunkCount : 1;
+        for (int index = 0; index < clauses.length; index++) {
+            chunkCount = clauses[index].measureSpan(chunkCount, index < unionCount ? MAX_CANDIDATES : 0);
+        }
+        return chunkCount;
+    }
+
+    /** Like {@link #evaluate} for a result of {@link #measureSpan}. */
+    int evaluateSpan(long target, int chunkCount) {
+        Scratch blocks = chunkCount == 1 ? scratch : workspace.spanScratch;
+        int depth = blocks.getDepth();
+        int cardinality = hasFewCandidates() ? filterCandidates(target) : combineBitsets(target, chunkCount, blocks);
+        blocks.popTo(depth);
         return cardinality;
     }
 
@@ -74,6 +96,11 @@ final class IntersectionNode implements Node {
             next = clauses[index].findNextChunk(next);
         }
         return next;
+    }
+
+    private boolean hasFewCandidates() {
+        boolean isLoneUnion = unionCount == 1 && clauses[unionCount].maxCardinality == 0;
+        return clauses[order[0]].maxCardinality <= (isLoneUnion ? MAX_LONE_CANDIDATES : MAX_CANDIDATES);
     }
 
     private int filterCandidates(long target) {
@@ -99,30 +126,30 @@ final class IntersectionNode implements Node {
         return count;
     }
 
-    private int combineBitsets(long target) {
+    private int combineBitsets(long target, int chunkCount, Scratch blocks) {
         for (UnionClause clause : clauses) {
-            clause.evaluateNodes();
+            clause.beginPass(chunkCount);
         }
-        reducePassOperands();
+        reducePassOperands(blocks);
         FusedPass pass = workspace.pass;
         for (int index = 0; index < clauses.length; index++) {
-            if (clauses[index].maxCardinality == 0) {
+            if (clauses[index].passOperandCount == 0) {
                 continue;
             }
             if (pass.isFull()) {
-                long partialResult = scratch.push();
-                pass.execute(partialResult);
+                long partialResult = blocks.push();
+                pass.execute(partialResult, chunkCount);
                 pass.addOperand(partialResult);
                 pass.endClause(false);
             }
-            clauses[index].addToPass();
+            clauses[index].addToPass(blocks);
             pass.endClause(index == unionCount);
         }
-        return pass.execute(target);
+        return pass.execute(target, chunkCount);
     }
 
     /** Unites the widest clauses until all operands fit one pass, or until no clause has more than one. */
-    private void reducePassOperands() {
+    private void reducePassOperands(Scratch blocks) {
         while (true) {
             UnionClause widest = clauses[0];
             int operandCount = 0;
@@ -133,7 +160,7 @@ final class IntersectionNode implements Node {
             if (operandCount <= FusedPass.MAX_OPERANDS || widest.passOperandCount == 1) {
                 return;
             }
-            widest.uniteBitsets();
+            widest.uniteBitsets(blocks);
         }
     }
 }

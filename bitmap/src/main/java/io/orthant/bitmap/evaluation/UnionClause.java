@@ -48,9 +48,11 @@ final class UnionClause {
     /** The bitsets of the row that are not in the accumulator. */
     private int bitsetCount;
 
+    private int spanLength;
+
     /** After {@link #load}: an upper bound of the cardinality, {@link Bitsets#BITS} unless all operands are lists. */
     int maxCardinality;
-    /** After {@link #evaluateNodes}: how many operands {@link #addToPass} adds. */
+    /** After {@link #beginPass}: how many operands {@link #addToPass} adds. */
     int passOperandCount;
 
     UnionClause(Workspace workspace, Operands operands) {
@@ -69,9 +71,7 @@ final class UnionClause {
         if (Long.compareUnsigned(chunkIndex - windowStart, TagCursor.WINDOW_CHUNKS) >= 0) {
             fillTable();
         }
-        int offset = (int) (chunkIndex - windowStart);
-        row = firstRow + offset * rowLength;
-        list = locateList(offset);
+        selectRow();
         maxCardinality = operands.loadNodes(chunkIndex) > 0
                 ? Bitsets.BITS
                 : (int) Math.min(workspace.table[row + MAX_CARDINALITY], Bitsets.BITS);
@@ -137,8 +137,32 @@ final class UnionClause {
         operands.addNodesTo(members, scratch);
     }
 
+    boolean hasBitsets() {
+        return workspace.table[row + BITSET_COUNT] > 0;
+    }
+
+    /** See {@link IntersectionNode#measureSpan}. The span also ends before a chunk with a bound below {@code minCardinality}. */
+    int measureSpan(int maxChunkCount, int minCardinality) {
+        long[] table = workspace.table;
+        long limit = operands.nodes.length > 0
+                ? 1
+                : Math.min(maxChunkCount, windowStart + TagCursor.WINDOW_CHUNKS - chunkIndex);
+        int chunkCount = 1;
+        for (int next = row + rowLength; chunkCount < limit; next += rowLength, chunkCount++) {
+            long difference = table[next + BITSET_COUNT] ^ table[row + BITSET_COUNT];
+            for (int index = BITSETS; index < BITSETS + table[row + BITSET_COUNT]; index++) {
+                difference |= table[next + index] - table[next - rowLength + index] - Bitsets.BYTES;
+            }
+            if (difference != 0 || table[next + MAX_CARDINALITY] < minCardinality) {
+                break;
+            }
+        }
+        return chunkCount;
+    }
+
     /** Precedes {@link #addToPass} of all clauses, since nested nodes use the same pass. Pushes a scratch block or none. */
-    void evaluateNodes() {
+    void beginPass(int chunkCount) {
+        spanLength = chunkCount;
         bitsetCount = (int) workspace.table[row + BITSET_COUNT];
         accumulator = 0;
         if (operands.loadedNodeCount > 0) {
@@ -148,38 +172,60 @@ final class UnionClause {
         passOperandCount = bitsetCount + (accumulator != 0 || hasListsOrOthers() ? 1 : 0);
     }
 
-    /** Reduces several pass operands to one. Pushes a scratch block or none. */
-    void uniteBitsets() {
+    /** Reduces several pass operands to one. Pushes one of {@code blocks} or none. */
+    void uniteBitsets(Scratch blocks) {
         BitsetUnion union = workspace.union;
         if (accumulator == 0) {
-            accumulator = scratch.push();
+            accumulator = blocks.push();
         } else {
             union.add(accumulator);
         }
         for (int index = 0; index < bitsetCount; index++) {
             union.add(workspace.table[row + BITSETS + index]);
         }
-        union.writeTo(accumulator);
+        union.writeTo(accumulator, spanLength);
         bitsetCount = 0;
         passOperandCount = 1;
     }
 
-    /** Adds the union as operands to the workspace's pass. Pushes a scratch block or none. */
-    void addToPass() {
+    /** Adds the union as operands to the workspace's pass. Pushes one of {@code blocks} or none. */
+    void addToPass(Scratch blocks) {
         for (int index = 0; index < bitsetCount; index++) {
             workspace.pass.addOperand(workspace.table[row + BITSETS + index]);
         }
-        if (accumulator == 0 && hasListsOrOthers()) {
-            accumulator = scratch.pushCleared();
+        boolean needsClearing = accumulator == 0 && passOperandCount > bitsetCount;
+        if (needsClearing) {
+            accumulator = blocks.push();
         }
-        if (accumulator != 0) {
-            workspace.pass.addOperand(accumulator);
-            addListsAndOthersTo(accumulator);
+        if (accumulator == 0) {
+            return;
+        }
+        workspace.pass.addOperand(accumulator);
+        long spanStart = chunkIndex;
+        for (int offset = 0; offset < spanLength; offset++) {
+            long bitset = accumulator + (long) offset * Bitsets.BYTES;
+            if (needsClearing) {
+                Bitsets.clear(bitset);
+            }
+            chunkIndex = spanStart + offset;
+            selectRow();
+            addListsAndOthersTo(bitset);
         }
     }
 
+    private void selectRow() {
+        int offset = (int) (chunkIndex - windowStart);
+        row = firstRow + offset * rowLength;
+        list = locateList(offset);
+    }
+
     private boolean hasListsOrOthers() {
-        return (workspace.table[row + VALUE_COUNT] | workspace.table[row + OTHER_COUNT]) != 0;
+        for (int start = row; start < row + spanLength * rowLength; start += rowLength) {
+            if ((workspace.table[start + VALUE_COUNT] | workspace.table[start + OTHER_COUNT]) != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void addListsAndOthersTo(long bitset) {

@@ -2,6 +2,7 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.BitsetLoader;
 import io.orthant.bitmap.kernel.BitsetUnion;
+import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -37,6 +38,7 @@ final class Workspace implements AutoCloseable {
     private static final int POOLED_TABLE_LENGTH = 1 << 14;
 
     final Scratch scratch = new Scratch();
+    final Scratch spanScratch = new Scratch(Bitsets.MAX_SPAN_CHUNKS);
     final long[] containers = new long[TagCursor.WINDOW_CHUNKS];
     final FusedPass pass = new FusedPass();
     final BitsetUnion union = new BitsetUnion();
@@ -66,7 +68,7 @@ final class Workspace implements AutoCloseable {
     }
 
     /** Opens cursors for the tags of {@code plan}. */
-    Node bind(Plan plan, RangeVersion version) {
+    IntersectionNode bind(Plan plan, RangeVersion version) {
         prefetchSink += cache.prefetch(version, plan.keys);
         return bindIntersection(plan.root, version);
     }
@@ -129,10 +131,11 @@ final class Workspace implements AutoCloseable {
         loader.reset();
         pass.reset();
         windowBlocks.popTo(0);
+        spanScratch.popTo(0);
         scratch.popTo(0);
     }
 
-    private Node bindIntersection(Term.Intersection term, RangeVersion version) {
+    private IntersectionNode bindIntersection(Term.Intersection term, RangeVersion version) {
         UnionClause[] clauses = new UnionClause[term.unions().size() + 1];
         for (int index = 0; index < clauses.length; index++) {
             List<Term> terms = index < clauses.length - 1 ? term.unions().get(index) : term.excluded();

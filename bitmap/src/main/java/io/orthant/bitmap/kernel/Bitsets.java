@@ -28,6 +28,12 @@ public final class Bitsets {
     public static final long FULL =
             Arena.global().allocate(BYTES, ALIGNMENT).fill((byte) -1).address();
 
+    /** The most contiguous bitsets per operand that a {@link BitsetUnion} or a {@link FusedPass} takes. More gain nothing. */
+    public static final int MAX_SPAN_CHUNKS = 4;
+
+    /** Changes no valid chunk count, but bounds a loop for the JIT, which compiles it better (journal/evaluator.md). */
+    static final int SPAN_MASK = 2 * MAX_SPAN_CHUNKS - 1;
+
     static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     static final int VECTOR_BYTES = SPECIES.vectorByteSize();
 

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.kernel;
 
+import static io.orthant.bitmap.kernel.Bitsets.SPAN_MASK;
 import static io.orthant.bitmap.kernel.Bitsets.SPECIES;
 import static io.orthant.bitmap.kernel.Bitsets.VECTOR_BYTES;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
@@ -40,9 +41,13 @@ public final class FusedPass {
         return count == MAX_OPERANDS;
     }
 
-    /** Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass. */
-    public int execute(long target) {
-        int cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target);
+    /**
+     * Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass.
+     *
+     * @param chunkCount the number of contiguous bitsets at each operand and at the target
+     */
+    public int execute(long target, int chunkCount) {
+        int cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target, chunkCount);
         reset();
         return cardinality;
     }
@@ -57,7 +62,8 @@ public final class FusedPass {
      * slowly. An operand's mask is set if it continues the clause of the previous one.
      */
     @SuppressWarnings("LabelledBreakTarget") // One condition per operand compiles to slower code.
-    private static int combineOperands(long[] operands, int count, int clauseEnds, long negationBits, long target) {
+    private static int combineOperands(
+            long[] operands, int count, int clauseEnds, long negationBits, long target, int chunkCount) {
         long stream0 = operands[0] & ADDRESS_MASK;
         long stream1 = operands[1] & ADDRESS_MASK;
         long stream2 = operands[2] & ADDRESS_MASK;
@@ -77,7 +83,7 @@ public final class FusedPass {
         LongVector ones = LongVector.broadcast(SPECIES, -1L);
         LongVector negation = LongVector.broadcast(SPECIES, negationBits);
         LongVector counts = LongVector.zero(SPECIES);
-        for (int offset = 0; offset < Bitsets.BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < (chunkCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
             LongVector result = ones;
             LongVector union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER);
             clauses:

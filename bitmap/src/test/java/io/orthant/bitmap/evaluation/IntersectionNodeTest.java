@@ -6,49 +6,112 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.Stores;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IntersectionNodeTest {
-    private static final int USER_COUNT = 5000;
+    private static final int CHUNK_COUNT = 22;
+    private static final int USER_COUNT = CHUNK_COUNT * Bitsets.BITS;
 
     private final RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Evaluator evaluator = new Evaluator();
+    /** The members of the tags t0, t1 and so on. */
+    private final List<BitSet> tags = new ArrayList<>();
 
     @Test
     void countsMoreClausesThanOnePassHasOperands() {
-        BitSet expected = addRandomTag("excluded", 500);
-        expected.flip(0, USER_COUNT);
-        StringJoiner expression = new StringJoiner(" AND ").add("NOT excluded");
+        BitSet expected = new BitSet();
+        expected.set(0, USER_COUNT);
+        StringJoiner expression = new StringJoiner(" AND ");
+        expression.add(applyClause(expected, true, addTag(random.ints(500, 0, 5000))));
         for (int clause = 0; clause < 40; clause++) {
-            BitSet union = new BitSet();
-            StringJoiner tags = new StringJoiner(" OR ", "(", ")");
-            for (int index = 0; index <= clause % 3; index++) {
-                String tag = "t" + clause + "_" + index;
-                union.or(addRandomTag(tag, (3 * USER_COUNT) >> (3 * index)));
-                tags.add(tag);
-            }
-            expected.and(union);
-            Plan plan = Plan.compile(
-                    ExpressionParser.parse(expression.add(tags.toString()).toString()));
+            int[] union = IntStream.of(15_000, 2000, 200)
+                    .limit(1 + clause % 3)
+                    .map(drawCount -> addTag(random.ints(drawCount, 0, 5000)))
+                    .toArray();
+            expression.add(applyClause(expected, false, union));
 
-            long count = Evaluator.getForCurrentThread().count(plan, store.getVersion(), IdInterval.ALL);
+            long count = evaluator.count(compilePlan(expression), store.getVersion(), IdInterval.ALL);
 
             assertThat(count).as("%s", expression).isPositive().isEqualTo(expected.cardinality());
         }
     }
 
-    private BitSet addRandomTag(String tag, int drawCount) {
-        BitSet members = new BitSet();
-        random.ints(drawCount, 0, USER_COUNT).forEach(members::set);
-        IdSet users = IdSet.of(members.stream().asLongStream().toArray());
+    @Test
+    void endsSpansAtOtherEncodingsEditsAndIntervalBounds() throws IOException {
+        int[] drawCounts = {0, 30, 500, 3000, 3000, 20_000};
+        for (int index = 0; index < 24; index++) {
+            int usualCount = drawCounts[index % drawCounts.length];
+            addTag(IntStream.range(0, CHUNK_COUNT)
+                    .flatMap(chunk -> random.ints(
+                            random.nextInt(16) == 0 ? drawCounts[random.nextInt(drawCounts.length)] : usualCount,
+                            chunk * Bitsets.BITS,
+                            (chunk + 1) * Bitsets.BITS)));
+        }
+        Stores.runCheckpoint(store, true);
+        for (int round = 0; round < 400; round++) {
+            if (round >= 200) {
+                addMembers(random.nextInt(tags.size()), random.ints(1, 0, USER_COUNT));
+            }
+            int firstId = random.nextInt(USER_COUNT / 2);
+            int lastId = random.nextInt(firstId, USER_COUNT) | (round % 2 == 0 ? 0 : Bitsets.BITS - 1);
+            BitSet expected = new BitSet();
+            expected.set(firstId, lastId + 1);
+            StringJoiner expression = new StringJoiner(" AND ");
+            for (int clause = random.nextInt(4); clause >= 0; clause--) {
+                int[] union = random.ints(1 + random.nextInt(1 + round % 13), 0, tags.size())
+                        .toArray();
+                expression.add(applyClause(expected, clause == 1, union));
+            }
+            Plan plan = compilePlan(expression);
+            IdInterval interval = new IdInterval(firstId, lastId);
+
+            long count = evaluator.count(plan, store.getVersion(), interval);
+
+            assertThat(count).as("%s in %s", expression, interval).isEqualTo(expected.cardinality());
+            assertThat(evaluator.countAll(List.of(plan, plan), store.getVersion(), interval))
+                    .containsOnly(count);
+        }
+    }
+
+    /** Intersects {@code result} with a union of tags or with its complement, and returns the clause's text. */
+    private String applyClause(BitSet result, boolean isNegated, int... tagIndexes) {
+        BitSet union = new BitSet();
+        StringJoiner text = new StringJoiner(" OR ", isNegated ? "NOT (" : "(", ")");
+        for (int index : tagIndexes) {
+            union.or(tags.get(index));
+            text.add("t" + index);
+        }
+        union.flip(0, isNegated ? USER_COUNT : 0);
+        result.and(union);
+        return text.toString();
+    }
+
+    private int addTag(IntStream ids) {
+        tags.add(new BitSet());
+        addMembers(tags.size() - 1, ids);
+        return tags.size() - 1;
+    }
+
+    private void addMembers(int tagIndex, IntStream ids) {
+        IdSet users = IdSet.of(ids.asLongStream().toArray());
+        users.forEach(id -> tags.get(tagIndex).set((int) id));
         store.apply(new UpdateBatch.Builder()
-                .append(UpdateBatch.Kind.ADD, tag, users)
+                .append(UpdateBatch.Kind.ADD, "t" + tagIndex, users)
                 .build());
-        return members;
+    }
+
+    private static Plan compilePlan(StringJoiner expression) {
+        return Plan.compile(ExpressionParser.parse(expression.toString()));
     }
 }

@@ -23,7 +23,7 @@ class KernelTest {
                 union.add(source);
             }
 
-            union.writeTo(target);
+            union.writeTo(target, 1);
 
             assertThat(readBitset(target)).as("%d sources", sourceCount).isEqualTo(expected);
             scratch.popTo(0);
@@ -73,7 +73,7 @@ class KernelTest {
                 }
             }
 
-            assertThat(pass.execute(target)).as("shape %d", shape).isEqualTo(expected.cardinality());
+            assertThat(pass.execute(target, 1)).as("shape %d", shape).isEqualTo(expected.cardinality());
             assertThat(readBitset(target)).as("shape %d", shape).isEqualTo(expected);
         }
     }

@@ -13,7 +13,7 @@ import java.nio.channels.Channels;
 import java.util.List;
 
 /** Shortcuts for tests. */
-final class Stores {
+public final class Stores {
     private Stores() {}
 
     static RangeStore createStore() {
@@ -35,7 +35,7 @@ final class Stores {
         return SegmentFile.open("segment", MemorySegment.ofArray(writeBytes(checkpoint)));
     }
 
-    static SegmentFile runCheckpoint(RangeStore store, boolean forceCompaction) throws IOException {
+    public static SegmentFile runCheckpoint(RangeStore store, boolean forceCompaction) throws IOException {
         Checkpoint checkpoint = store.beginCheckpoint(forceCompaction);
         SegmentFile file = writeFile(checkpoint);
         store.finishCheckpoint(checkpoint, file);
