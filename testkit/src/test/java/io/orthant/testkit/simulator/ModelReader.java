@@ -72,7 +72,7 @@ final class ModelReader {
                 node,
                 "users " + expression,
                 options,
-                queries -> queries.listUsers(expression.text(), limit, options),
+                queries -> queries.listUsers(expression.text(), limit, options, _ -> {}),
                 (read, response) -> read.checkUserIds(
                         expression,
                         options.interval().intersect(IdInterval.ofHalfOpen(0, response.nextId())),

@@ -35,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,10 +156,13 @@ public final class QueryCoordinator {
         return submitResult(report.isWide(), options, context -> report.readBreakdown(context, selection.top()));
     }
 
-    public CompletableFuture<UsersResponse> listUsers(String expression, int limit, ReadOptions options) {
+    /** {@code sizeListener} receives the page's size on the event loop before any ID is read, and may throw to refuse it. */
+    public CompletableFuture<UsersResponse> listUsers(
+            String expression, int limit, ReadOptions options, IntConsumer sizeListener) {
         checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
-        return submitResult(limit > MAX_SMALL_PAGE_SIZE, options, context -> UserPage.readPage(context, job, limit));
+        return submitResult(
+                limit > MAX_SMALL_PAGE_SIZE, options, context -> UserPage.readPage(context, job, limit, sizeListener));
     }
 
     public CompletableFuture<TagsResponse> listTags(

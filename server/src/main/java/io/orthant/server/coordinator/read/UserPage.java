@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** Collects one page of an audience. Counting first lets it skip every range without users. */
 final class UserPage {
@@ -23,7 +24,8 @@ final class UserPage {
         missingCount = limit + 1;
     }
 
-    static CompletableFuture<UsersResponse> readPage(ReadContext context, CheckedJob count, int limit) {
+    static CompletableFuture<UsersResponse> readPage(
+            ReadContext context, CheckedJob count, int limit, IntConsumer sizeListener) {
         long pinId = context.createPinId();
         return count.run(context, count.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, pinId)
                 .thenCompose(answer -> {
@@ -33,8 +35,10 @@ final class UserPage {
                             answer.result().tiles(),
                             context,
                             false);
-                    return new UserPage(context, audience, limit)
-                            .readBlocks()
+                    return CompletableFuture.completedFuture(
+                                    (int) Math.min(limit, answer.result().values()[0]))
+                            .thenAccept(sizeListener::accept)
+                            .thenCompose(_ -> new UserPage(context, audience, limit).readBlocks())
                             .whenComplete((_, _) -> audience.close(context))
                             .thenApplyAsync(blocks -> createResponse(blocks, limit, answer), context.getBulkExecutor());
                 });

@@ -12,7 +12,6 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.TagSelection;
-import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.ExportPlan;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
@@ -37,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +61,6 @@ public final class QueryEndpoints {
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
 
     private static final int DEFAULT_PAGE_SIZE = 1000;
-
-    /** The largest page that the coordinator treats as an interactive query; it reserves 128 KiB. */
-    private static final int FIRST_PAGE_SIZE = 4096;
-
-    /** The smaller pages then add 7% to the work of the largest. */
-    private static final int PAGE_GROWTH_FACTOR = 16;
 
     /** An ID as a long and, during encoding, twice as text. */
     private static final int RESPONSE_BYTES_PER_USER = 32;
@@ -193,23 +185,12 @@ public final class QueryEndpoints {
                 options);
     }
 
-    /** Reserves memory for a large page only once a smaller one has shown that the audience needs it. */
     private CompletableFuture<?> listUsers(Request request) {
-        String expression = request.getParameters().require(EXPRESSION);
-        int limit = request.getParameters().getOrDefault(LIMIT, DEFAULT_PAGE_SIZE);
-        ReadOptions options = getReadOptions(request);
-        for (int size = Math.min(limit, FIRST_PAGE_SIZE); ; size = Math.min(limit, size * PAGE_GROWTH_FACTOR)) {
-            request.reserveMemory((long) size * RESPONSE_BYTES_PER_USER);
-            long remainingMillis =
-                    Math.max(1, options.timeoutMillis() - TimeUnit.NANOSECONDS.toMillis(request.getElapsedNanos()));
-            CompletableFuture<UsersResponse> page = request.cancelOnDisconnect(queries.listUsers(
-                    expression,
-                    size,
-                    new ReadOptions(options.interval(), options.allowsUnknownTags(), remainingMillis)));
-            if (size == limit || page.join().nextId() == null) {
-                return page;
-            }
-        }
+        return request.cancelOnDisconnect(queries.listUsers(
+                request.getParameters().require(EXPRESSION),
+                request.getParameters().getOrDefault(LIMIT, DEFAULT_PAGE_SIZE),
+                getReadOptions(request),
+                userCount -> request.reserveMemory((long) userCount * RESPONSE_BYTES_PER_USER)));
     }
 
     private CompletableFuture<?> exportUsers(Request request) {

@@ -32,6 +32,7 @@ public final class Request {
     private Parameters parameters = Parameters.EMPTY;
     private InputStream bodyStream = InputStream.nullInputStream();
     private long neededBytes;
+    private boolean isReleased;
     private long reservedBytes;
 
     Request(HttpRequest head, Channel channel, MemoryBudget budget) {
@@ -76,15 +77,17 @@ public final class Request {
     }
 
     /** Reserves memory until the response is sent, or throws {@code overloaded}. */
-    public void reserveMemory(long byteCount) {
+    public synchronized void reserveMemory(long byteCount) {
         neededBytes += byteCount;
-        if (neededBytes > SMALL_REQUEST_BYTES) {
+        if (neededBytes > SMALL_REQUEST_BYTES && !isReleased) {
             budget.reserveBytes(reservedBytes, neededBytes - reservedBytes);
             reservedBytes = neededBytes;
         }
     }
 
-    void releaseMemory() {
+    synchronized void releaseMemory() {
+        // A query can outlive its connection, and nothing would release a later reservation.
+        isReleased = true;
         if (reservedBytes > 0) {
             budget.releaseBytes(reservedBytes);
             reservedBytes = 0;

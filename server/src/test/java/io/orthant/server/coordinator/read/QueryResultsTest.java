@@ -378,7 +378,9 @@ class QueryResultsTest {
         for (Long fromId = options.interval().firstId(); fromId != null; ) {
             ReadOptions rest = new ReadOptions(
                     new IdInterval(fromId, options.interval().lastId()), false, options.timeoutMillis());
-            UsersResponse page = simulation.awaitResult(queries.listUsers(expression, 37, rest));
+            List<Integer> announcedSizes = new ArrayList<>();
+            UsersResponse page = simulation.awaitResult(queries.listUsers(expression, 37, rest, announcedSizes::add));
+            assertThat(announcedSizes).containsExactly(page.userIds().length);
             assertThat(page.userIds().length).isBetween(page.nextId() == null ? 0 : 37, 37);
             Arrays.stream(page.userIds()).forEach(ids);
             fromId = page.nextId();
