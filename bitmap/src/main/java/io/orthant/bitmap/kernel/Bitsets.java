@@ -82,8 +82,33 @@ public final class Bitsets {
         }
     }
 
+    /** Carry-save adders leave one population count per four vectors, since that takes ten instructions without AVX-512. */
     public static int count(long bitset) {
-        return countIntersection(bitset, bitset);
+        LongVector ones = LongVector.zero(SPECIES);
+        LongVector twos = ones;
+        LongVector counts = ones;
+        for (int offset = 0; offset < BYTES; offset += 4 * VECTOR_BYTES) {
+            long address = (bitset & ADDRESS_MASK) + offset;
+            LongVector bits0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER);
+            LongVector bits1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address + VECTOR_BYTES, ORDER);
+            LongVector bits2 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address + 2L * VECTOR_BYTES, ORDER);
+            LongVector bits3 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address + 3L * VECTOR_BYTES, ORDER);
+            LongVector sum = bits0.lanewise(VectorOperators.XOR, bits1);
+            LongVector carry0 = bits0.and(bits1).or(sum.and(ones));
+            ones = sum.lanewise(VectorOperators.XOR, ones);
+            sum = bits2.lanewise(VectorOperators.XOR, bits3);
+            LongVector carry1 = bits2.and(bits3).or(sum.and(ones));
+            ones = sum.lanewise(VectorOperators.XOR, ones);
+            sum = carry0.lanewise(VectorOperators.XOR, carry1);
+            counts = carry0.and(carry1)
+                    .or(sum.and(twos))
+                    .lanewise(VectorOperators.BIT_COUNT)
+                    .add(counts);
+            twos = sum.lanewise(VectorOperators.XOR, twos);
+        }
+        counts = twos.lanewise(VectorOperators.BIT_COUNT).add(counts).add(counts);
+        counts = ones.lanewise(VectorOperators.BIT_COUNT).add(counts).add(counts);
+        return (int) counts.reduceLanes(VectorOperators.ADD);
     }
 
     public static int countIntersection(long left, long right) {

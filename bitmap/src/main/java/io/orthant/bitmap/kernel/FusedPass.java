@@ -47,7 +47,14 @@ public final class FusedPass {
      * @param chunkCount the number of contiguous bitsets at each operand and at the target
      */
     public int execute(long target, int chunkCount) {
-        int cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target, chunkCount);
+        int cardinality = 0;
+        if (count == 1 && !isLastNegated && target == 0) {
+            for (int index = 0; index < chunkCount; index++) {
+                cardinality += Bitsets.count(operands[0] + (long) index * Bitsets.BYTES);
+            }
+        } else {
+            cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target, chunkCount);
+        }
         reset();
         return cardinality;
     }

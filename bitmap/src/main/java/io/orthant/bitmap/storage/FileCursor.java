@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a tag's record in a segment file. Its owner keeps the file reachable. */
 final class FileCursor extends LayerCursor {
-    /** Sixteen of the longest arrays. More means bitsets, which are read faster later. */
-    private static final int MAX_PREFETCH_BYTES = 40 << 10;
+    /** Of one window. The processor itself reads longer arrays ahead while they are scattered. */
+    private static final int MAX_PREFETCH_BYTES = 6 << 10;
 
     /** A record's header fields, and the addresses of its entries with their keys and of its payloads. */
     record Extents(

@@ -75,6 +75,7 @@ class KernelTest {
 
             assertThat(pass.execute(target, 1)).as("shape %d", shape).isEqualTo(expected.cardinality());
             assertThat(readBitset(target)).as("shape %d", shape).isEqualTo(expected);
+            assertThat(Bitsets.count(target)).isEqualTo(expected.cardinality());
         }
     }
 
