@@ -18,8 +18,8 @@ final class BurstGate {
     /** Far more arrivals than one node's share of a burst. */
     private static final int AVERAGE_SAMPLE_COUNT = 512;
 
-    /** Simultaneous requests reach a node within this time, since clients and HTTP threads handle them in turn. */
-    static final long ARRIVAL_NANOS = MILLISECONDS.toNanos(24);
+    /** Most simultaneous requests arrive within 20 ms, but the last ones compete with the evaluation of the first. */
+    static final long ARRIVAL_NANOS = MILLISECONDS.toNanos(48);
 
     /** A longer backlog is an overload or a fault, which admission control and hedging handle. */
     static final long MAX_NANOS = MILLISECONDS.toNanos(200);

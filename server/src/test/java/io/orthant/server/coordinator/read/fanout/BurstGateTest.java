@@ -27,7 +27,7 @@ class BurstGateTest {
         startQueries(BURST_SIZE);
         simulation.runFor(Duration.ofNanos(2 * BurstGate.ARRIVAL_NANOS));
         int arrivalBatchCount = batchCount;
-        assertThat(arrivalBatchCount).isBetween(4, 8);
+        assertThat(arrivalBatchCount).isBetween(10, 14);
 
         simulation.runFor(Duration.ofMillis(50));
         assertThat(gate.isInBurst()).isTrue();
