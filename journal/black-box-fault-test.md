@@ -45,6 +45,10 @@ on real machines with `--url`.
 The 13 were refusals with 429. A page of user IDs reserved memory for its `limit`, 32 MB, although it held under 200 IDs, so a
 node with a 512 MiB heap served only two at once. 3ed1e14 reserves by the size of the result.
 
+At commit d9677d1, `dimension_033` went through 268 splits and 959 moves with 58 kills and pauses, and no violation. The same
+without faults, 2,575 splits and moves, had one refusal: a page tried sizes of 4,096, 65,536 and a million in turn, so 67,000
+IDs still reserved 36 MB. A page now reserves after the count that precedes it (59e1ab4), which also saves the smaller attempts.
+
 ## The cost of the proxies
 
 The benchmark under faults sends all traffic between nodes through the proxies, whose CPU the nodes then lack.

@@ -1,4 +1,4 @@
-# Pacing exports
+# Pacing exports and imports
 
 **Problem.** On the `local` profile at 500 counts/s, 300 exports raised the count p50 from 14 to 324 ms and p99 to 3,438 ms.
 Low thread priority covers only evaluation and encoding. HTTP, the audit log, the event loop, the collector and the reading
@@ -52,9 +52,39 @@ each, no failed request and no wrong answer.
 
 Pacing stays. It brings counts under 1 s, but not near the goal of 75 ms.
 
-## What is left
+## What that design left
 
 - Plans, and the summary that precedes a Roaring stream, are not paced.
 - The queue is in order of arrival, so a small export waits up to 4 s per block behind hundreds of large ones.
 - The limit of 4 s takes precedence over the rate, so the minimum rate grows with the number of waiting requests.
 - Imports are not paced. Their cost is on the replicas that apply a batch, which the receiving node's load does not show.
+
+## Pacing by the latency of counts
+
+The queue length says nothing about the collector, the event loop or another node, so `BulkPacer` replaced that design. It
+limits the estimated CPU time of the steps that start per second, for exports, their plans and imports alike. A slow count halves
+the limit, and it grows while counts are fast. The client starts an export with one part in flight.
+
+With 512 MiB heaps ZGC ran without a break, at 0.42 cores per node against 0.12 for G1, so small heaps use G1.
+
+`local` with 512 MiB heaps, 1,000 counts/s, 500,000 updates/s and 300 exports, 30 of them stalled; one run of 12 to 20 s per row.
+
+| Version | Earlier exports on these JVMs | Count p99, ms | Failed exports |
+|---|---|---|---|
+| f593f13: slow is 40 ms, doubling in 0.5 s | none | 274 | 30 |
+| Soft references live for 2 minutes | none | 536 | 0 |
+| Slow is 30 ms, doubling in 1 s, half the minimum; a fixed young generation | none | 901 | 0 |
+| The same | that run | 56 | 0 |
+| The same, commit 3e143b8 | two at a time for 25 s | 43 | 0 |
+
+- The stalled streams failed because the collector had cleared their pinned versions. It keeps a soft reference for one second per
+  MB that was free after the last collection, and G1 had let the heap fill with garbage.
+- G1 had sized the young generation for the load before the exports, and ended in evacuation failures and full collections of
+  80 to 94 ms, with 100 to 140 MB live. A fixed young generation and earlier marking removed them. That change and the pacer's
+  constants were not measured apart.
+- **The first three rows measure the JIT, not the pacer.** Their slow counts all start in the first 3 to 6 s. The first export
+  sends about a hundred methods that counts share, in Netty, Jackson, the JDK and the read rounds, back to the interpreter,
+  and the nine JVMs then compile on 7 to 9 cores. The load generator starts 300 threads on cold code at the same moment.
+  So the benchmark's warm-up now includes two exports at a time, as it includes counts. That is a change of method and no gain:
+  300 simultaneous exports on nodes that have never served one still delay counts by 0.3 to 1 s for some seconds. A node that
+  exports from itself at start-up should remove it, and was not built.

@@ -37,7 +37,7 @@ One run each, so only large differences count. "Huge pages" is `-Xms2g -XX:+UseT
 The gain of huge pages by themselves is unknown. The runs meant to isolate it lost 290 to 800 CPU-seconds to other guests of the
 host, and were discarded. Timings on a machine that was also building (load average 45 to 75) were useless for latency.
 
-## What is left
+## What was left at 999bbb2
 
 - The p99 of 50 ms holds at 300 counts/s, and in one of two runs at 500. At 1,000 the nodes use 24 of 32 vCPUs, and every pause,
   checkpoint or JIT compilation builds a queue.
@@ -46,3 +46,17 @@ host, and were discarded. Timings on a machine that was also building (load aver
 - 300 exports raise the count p99 above 3 s at 999bbb2. The cause was not profiled.
 - Loading `many-users` exhausts a 2 GiB heap. Its bundles span 2^28 IDs with about one ID per tag and chunk. The guess, not
   verified, is that the heap of such an import is charged too low.
+
+## Leaving saturation
+
+Latency fell once the nodes needed 17 cores instead of 24. Each change has its own numbers in its own entry.
+
+| Commit | Changes | Cores | Count p50 / p99, ms |
+|---|---|---|---|
+| 9526d14 | [Evaluator](evaluator.md), [one round per write](one-round-commit.md), checkpoints that copy unchanged records as bytes, ZGC | 19.7 | 9.6 / 29 |
+| 2ba0e77, with proxies between the nodes | Window tables, [codec and log pacing](update-cost.md), a stricter admission to a full tag cache | 18.4 | 4.9 / 22 |
+
+ZGC, the record copy and the cache's admission were not measured by themselves. ZGC's longest pause is 1 ms. Shared passes gave no
+gain on 32 threads with a live delta: 11.8 ms of CPU per count alone, 12.6 in passes of 4, 13.2 of 16 and 13.4 of 32. Only the
+first 64 tags of a pass were prefetched then; see [bursts.md](bursts.md). [jit-variance.md](jit-variance.md) explains part of the
+difference between runs.
