@@ -104,13 +104,89 @@ counting a lone union.
 The table had a bug that the property test found at its first run. When removes emptied a clause's only list, the clause still had a
 positive bound but no operand, and its end mark negated the clause before it.
 
+Between this round and the next, reading a window's containers as packed longs (`MappedContainer`) went from 3.79 to 3.65 ms. No gain:
+touching each page ahead for the TLB, unrolling the touch loop, a special count of a lone union, a fixed count loop of 12 operands, and
+scattering inside the load loop again.
+
+## Third round: one pass from memory, and spans
+
+The mix ran at 2.3 to 2.7 times RoaringBitmap's speed, so three times needed about 30% less time. This round found 18% on Zen 3 (AVX2)
+and 12% on Zen 5 (AVX-512), and 10 to 11% on Zen 3 with pending updates. For the first half I took both machines for the same processor.
+
+The method is that of the second round, on 2^24 or 2^25 users. The Zen 3 was quiet, and equal variants differed by up to about 1%. The
+Zen 5 was busy. Each cell compares variants of one run, in milliseconds per count of the mix.
+
+| Change | Zen 3 | Zen 5 |
+|---|---|---|
+| f7de2b6: a pass of eight operands from memory instead of loading first, and the next three rows | 4.00 → 3.57 | 3.00 → 2.80 |
+| Runs filled by vectors in one flat loop | | 3.00 → 2.95 |
+| Tag lookups in loops that do nothing but miss the cache | | 2.72 → 2.66 |
+| A window read in one loop (prototype); merging layers only in edited chunks was not timed alone | | 2.98 → 2.95 |
+| 3e143b8: spans of four chunks per loop | 3.57 → 3.44 | 2.80 → 2.65 |
+| e882e73: carry-save adders to count a lone union; an OR of 20 gains 3 to 9% on Zen 3 | 3.21 → 3.19 | 2.65 → 2.63 |
+| e882e73: prefetch up to 6 KiB of a file's lists instead of 40 | 3.19 → 3.09 | 2.63 → 2.65 |
+| All | 3.77 → 3.09 | 3.00 → 2.65 |
+| All, under ZGC as on a node | 4.11 → 3.52 | |
+| All, with pending updates | 5.28 → 4.77 | |
+
+Loops in C on Zen 5 showed where to look. Nanoseconds per chunk of ten bitsets in four clauses:
+
+| Loop | ns |
+|---|---|
+| Only loading, as ten streams; as two at a time; as one | 2,043; 2,417; 2,912 |
+| The expression with a load instruction per operand; with an inner loop over the operands | 2,146; 2,912 |
+| With 1,536 values to scatter: unite each clause, scatter, combine | 3,707 |
+| The same, uniting 16 chunks per call | 3,070 |
+| Scatter, then the expression with a load instruction per operand | 3,038 |
+| Scatter between loads of the bitsets; between prefetch instructions, which Java lacks | 2,541; 1,715 |
+
+So `FusedPass` has eight load instructions, and masks say where clauses end. The files do get huge mappings in the guest, but a load
+from a new 4 KiB page still takes 264 ns against 118, so the host probably maps small pages.
+
+The JIT shaped the code in three ways:
+
+- Past about 18,000 nodes after parsing, a loop becomes up to seven times as slow, apparently because it allocates a vector. With four
+  bitwise operations per operand, eight operands were at that limit and nine beyond it. Masked operations need 15,400 nodes for eight,
+  and cost up to 3%.
+- With a byte count as the loop's bound, spans gained 3%. With a masked chunk count, whose range the JIT knows, they gained 7.5%. Calling
+  a loop of constant length once per chunk gained 5%.
+- A condition around each operand was 1 to 2% slower than leaving one labelled block.
+
+On 32 threads of the Zen 3, throughput did not change beyond the noise: with one query per pass, 1,800 to 2,148 counts/s before and 1,578
+to 2,147 after, the lowest in the JVM's first run. With 12 per pass it was 2,781 before, and 2,860, 2,695 and 2,447 with spans of 2, 4 and
+16. So shared passes use spans of 2. They also prefetch each plan's own lists, and take 12 plans instead of 32 (66e07c1); only noisy
+cluster runs support that.
+
+**Scattering inside the union loop depends on the processor.** In C with eight streams, Zen 3 hides nearly all of it (2,832 → 2,122 ns)
+and Zen 5 none (2,566 → 2,541). In the evaluator, a Zipf OR of 20 went from 4.54 to 4.20 ms on Zen 3, but from 4.52 to 4.70 on Zen 5; the
+mix gained 3.7% and nothing. It needs two more loops and a queue of lists, so it was not kept.
+
+No gain, or about 1% at most:
+
+- Unions of 9, 12 or 16 streams, only of 4, or without unrolling; `-XX:-UseFPUForSpilling`.
+- A pass of 6, 7, 9 or 10 operands, with branches instead of masks, of four fixed clauses, or without unrolling.
+- Spans of 8 or 16 chunks; huge pages for their scratch memory; keeping a tag of mixed encodings out of spans.
+- Two streams per bitset, and random offsets of cached tags. Aligning all bitsets to pages cost 10 to 16% in C with ten streams.
+- Prefetching a list as four or eight streams, or one chunk ahead; the 6 KiB limit for cached tags.
+- Scattering from two or four parts of a list in turn. Loading four values as one long cost 17%.
+- Masks of runs from a table; 48 or 200 candidates; storing every result for the carry-save adders. Scalar population counts were slower.
+
 ## Against the targets
 
-docs/performance.md has the table. The targets of 5 times RoaringBitmap and 4 times CRoaring came from a read-only prototype on 2,000
-tags, where RoaringBitmap took 22 ms. Here it takes 11 to 13 ms: fewer of the drawn tags fall in its slow band of 1,000 to 4,000 values,
-and the benchmark orders each union largest first. Five times that is 2.3 ms, of which reading the operands alone takes 1.7, and nothing
-that I tried overlaps other work with that reading. Three sparse tags are our worst case, since finding a tag in each layer of each
-range costs more than intersecting it.
+docs/performance.md has the tables. Whole runs of `benchmarks/peers` without pending updates, alternately on the Zen 3, in milliseconds
+for Orthant and RoaringBitmap:
+
+| Seed | Before the third round (87716cc) | After (e882e73) |
+|---|---|---|
+| 71 | 4.46, 14.3 (3.2x) | 3.97, 12.2 (3.1x) |
+| 72 | 4.48, 9.56 (2.1x) | 3.62, 9.71 (2.7x) |
+| 73 | 4.17, 11.4 (2.7x) | 4.07, 12.8 (3.1x); the vCPUs waited 61 s for the host instead of 4 |
+
+RoaringBitmap's time varies more between seeds than ours, and by 17% between two runs of seed 71. So three times is not reached robustly.
+
+The targets of 5 times RoaringBitmap and 4 times CRoaring came from a read-only prototype on 2,000 tags, where RoaringBitmap took 22 ms.
+Here fewer of the drawn tags fall in its slow band of 1,000 to 4,000 values, and the benchmark orders each union largest first. A fifth
+of its 12 ms is 2.4 ms, and reading the operands alone takes about 2.
 
 ## Keeping vectors out of the heap
 
