@@ -143,6 +143,8 @@ final class EndpointPool {
                 }
             } else if (!excluded.contains(endpoint)
                     && !(requirement == Requirement.HEALTHY_IN_OTHER_ZONE && endpoint.sharesZoneWithAny(excluded))) {
+                // Otherwise the node behind a lost zone would get the turns of that whole zone.
+                turn.addAndGet(excluded.isEmpty() ? offset : 0);
                 return endpoint;
             }
         }

@@ -11,13 +11,13 @@ import org.junit.jupiter.api.Test;
 
 class EndpointPoolTest {
     private static final int ZONE_SIZE = 5;
-    private static final int NODE_COUNT = 3 * ZONE_SIZE;
+    private static final int CLUSTER_SIZE = 3 * ZONE_SIZE;
 
     @Test
     void secondAttemptGoesToAnotherZone() {
         EndpointPool pool = createPool();
 
-        for (int index = 0; index < NODE_COUNT; index++) {
+        for (int index = 0; index < CLUSTER_SIZE; index++) {
             Endpoint first = Objects.requireNonNull(pool.choose(List.of()));
             Endpoint second = Objects.requireNonNull(pool.choose(List.of(first)));
 
@@ -52,13 +52,22 @@ class EndpointPoolTest {
         assertThat(endpoints).filteredOn(Endpoint::isSuspected).hasSize(3);
     }
 
+    @Test
+    void remainingNodesShareTheTurnsOfASuspectedZone() {
+        EndpointPool pool = createPool();
+        listEndpoints(pool).subList(ZONE_SIZE, 2 * ZONE_SIZE).forEach(Endpoint::suspect);
+
+        assertThat(IntStream.range(0, 2 * ZONE_SIZE).mapToObj(index -> Objects.requireNonNull(pool.choose(List.of()))))
+                .doesNotHaveDuplicates();
+    }
+
     private static void failEndpoint(EndpointPool pool, Endpoint endpoint) {
         endpoint.suspect();
         pool.suspectZoneIfSilent(endpoint);
     }
 
     private static List<Endpoint> listEndpoints(EndpointPool pool) {
-        return pool.find(IntStream.range(0, NODE_COUNT)
+        return pool.find(IntStream.range(0, CLUSTER_SIZE)
                 .mapToObj(EndpointPoolTest::formatUrl)
                 .toList());
     }
@@ -68,7 +77,7 @@ class EndpointPoolTest {
     }
 
     private static EndpointPool createPool() {
-        List<NodeInfo> nodes = IntStream.range(0, NODE_COUNT)
+        List<NodeInfo> nodes = IntStream.range(0, CLUSTER_SIZE)
                 .mapToObj(index -> new NodeInfo("n" + index, formatUrl(index), "up", "z" + index / ZONE_SIZE))
                 .toList();
         List<URI> urls = nodes.stream()

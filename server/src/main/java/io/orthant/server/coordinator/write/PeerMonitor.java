@@ -14,6 +14,9 @@ final class PeerMonitor {
     /** Many round trips, and longer than a young collection; a false suspicion costs one duplicate. */
     private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
 
+    /** An overloaded node still sends something within this time. */
+    private static final long LOST_NANOS = MILLISECONDS.toNanos(600);
+
     private static final LeaderProbe PING = new LeaderProbe(List.of());
 
     private record Silence(long suspectedFromNanos, long nextPingNanos) {}
@@ -34,7 +37,7 @@ final class PeerMonitor {
     void suspectNode(String nodeId) {
         long now = loop.getNanoTime();
         Silence silence = silentNodes.get(nodeId);
-        silentNodes.put(nodeId, new Silence(now, silence == null ? now : silence.nextPingNanos()));
+        silentNodes.put(nodeId, new Silence(now - LOST_NANOS, silence == null ? now : silence.nextPingNanos()));
     }
 
     /** Sends a ping, at most one per timeout. The node is suspected unless it sends something in time. */
@@ -47,6 +50,12 @@ final class PeerMonitor {
                     nodeId, new Silence(silence == null ? timeoutNanos : silence.suspectedFromNanos(), timeoutNanos));
             transport.send(nodeId, Transport.Lane.INTERACTIVE, PING);
         }
+    }
+
+    /** Returns whether the node is disconnected, or has been suspected for long. */
+    boolean isLost(String nodeId) {
+        Silence silence = silentNodes.get(nodeId);
+        return silence != null && loop.getNanoTime() - silence.suspectedFromNanos() >= LOST_NANOS;
     }
 
     boolean isSuspected(String nodeId) {

@@ -54,13 +54,16 @@ final class RelaySelector {
     @Nullable
     String selectRelay(Route route) {
         List<String> cell = cells.getCells().get(cells.getCellIndex(route.getPreferredNodeId()));
+        boolean isSubstitute = false;
         for (int offset = 0; offset < CANDIDATE_COUNT; offset++) {
             NodeInfo node = view.findNode(cell.get((FIRST_CANDIDATE_INDEX + offset) % cell.size()));
             if (node != null && node.state().isRunning()) {
-                if (!peers.isSuspected(node.nodeId())) {
+                // A substitute that is late too points to load, which each further relay would increase.
+                if (!(isSubstitute ? peers.isLost(node.nodeId()) : peers.isSuspected(node.nodeId()))) {
                     return node.nodeId();
                 }
                 peers.pingNode(node.nodeId());
+                isSubstitute = true;
             }
         }
         return null;

@@ -358,7 +358,12 @@ final class WriteDispatcher {
             if (ageNanos > LATE_RELAY_NANOS) {
                 peers.pingNode(attempt.nodeId());
             }
-            if (peers.isSuspected(attempt.nodeId()) || ageNanos > resendNanos) {
+            boolean isReplaced = peers.isSuspected(attempt.nodeId())
+                    && !(part.usesCellRelay
+                            && attempt.nodeId()
+                                    .equals(relays.selectRelay(
+                                            view.getRoutes(part.interval).getFirst())));
+            if (isReplaced || ageNanos > resendNanos) {
                 retryPart(part, Cause.TIMEOUT);
             }
         } else if (ageNanos > LATE_REPLY_NANOS) {

@@ -23,11 +23,20 @@ final class Batcher {
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
 
+    /**
+     * Above this many unfinished batches the pause grows in proportion. Hedged batches hold no slot, so late nodes would
+     * otherwise get the usual rate of frames and the hedges too. See journal/scale-runs.md.
+     */
+    private static final int USUAL_UNFINISHED_COUNT = 6;
+
     private final class ScopeQueue {
         final Scope scope;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
         final Pacer pacer = new Pacer(loop, pacing, this::flush);
         int inFlightCount;
+        /** Includes the batches that have released their slots. */
+        int unfinishedCount;
+
         boolean hasExtraSlot;
 
         ScopeQueue(Scope scope) {
@@ -59,12 +68,16 @@ final class Batcher {
                 return 0;
             }
             inFlightCount++;
+            unfinishedCount++;
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
             }
-            int messageCount =
-                    batchStarter.applyAsInt(new Batch(taken, () -> releaseSlot(taken.size()), burstGate::isInBurst));
-            return messageCount > maxUnpacedMessageCount ? messageCount : 0;
+            Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), burstGate::isInBurst);
+            batch.setCompletionListener(() -> unfinishedCount--);
+            int messageCount = batchStarter.applyAsInt(batch);
+            return messageCount > maxUnpacedMessageCount
+                    ? Math.max(messageCount, messageCount * unfinishedCount / USUAL_UNFINISHED_COUNT)
+                    : 0;
         }
 
         void releaseSlot(int queryCount) {

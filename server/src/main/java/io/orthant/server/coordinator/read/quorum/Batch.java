@@ -15,6 +15,7 @@ public final class Batch {
     private final long deadlineNanos;
     private final BooleanSupplier isInBurst;
     private @Nullable Runnable slotReleaser;
+    private Runnable completionListener = () -> {};
 
     /** Creates a batch that holds no slot. */
     public Batch(Query query) {
@@ -32,6 +33,10 @@ public final class Batch {
             latest = query.deadlineNanos() - latest > 0 ? query.deadlineNanos() : latest;
         }
         deadlineNanos = latest;
+    }
+
+    public void setCompletionListener(Runnable listener) {
+        completionListener = listener;
     }
 
     public List<Job> getJobs() {
@@ -75,6 +80,7 @@ public final class Batch {
 
     /** Passes each query its result; {@code results} is in the order of the jobs. */
     public void complete(List<JobResult> results) {
+        completionListener.run();
         releaseSlot();
         for (int index = 0; index < queries.size(); index++) {
             queries.get(index).callback().accept(results.get(index));

@@ -43,7 +43,7 @@ public final class HedgePolicy {
     private static final long MAX_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
     /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
-    private static final long SUBSTITUTE_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+    private static final long SUBSTITUTE_SILENCE_NANOS = MILLISECONDS.toNanos(600);
 
     /** Bulk work can wait, and its delegate may be accepting hundreds of connections. */
     private static final long BULK_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
@@ -200,7 +200,8 @@ public final class HedgePolicy {
             if (attempt.isDelegation) {
                 boolean isFarBehind =
                         getAge(attempt) > 4 * Math.max(expectedNanos, typicalNanos) + MAX_DELEGATE_TIMEOUT_NANOS;
-                return isDelegateUnresponsive(attempt.nodeId, attempt.isSubstitute) || (isFarBehind && takeToken());
+                return isDelegateUnresponsive(attempt.nodeId, attempt.isSubstitute)
+                        || (isFarBehind && !attempt.isSubstitute && takeToken());
             }
             boolean isSuspected = detector.isSuspected(attempt.nodeId);
             long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
@@ -258,11 +259,10 @@ public final class HedgePolicy {
      * journal/fan-out.md.
      */
     public boolean isDelegateUnresponsive(String nodeId, boolean isSubstitute) {
-        return detector.isProbeOverdue(
-                nodeId,
-                isSubstitute
-                        ? SUBSTITUTE_TIMEOUT_NANOS
-                        : Math.clamp(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS, MAX_DELEGATE_TIMEOUT_NANOS));
+        return isSubstitute
+                ? detector.isSuspected(nodeId) && detector.isSilent(nodeId, SUBSTITUTE_SILENCE_NANOS)
+                : detector.isProbeOverdue(
+                        nodeId, Math.clamp(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS, MAX_DELEGATE_TIMEOUT_NANOS));
     }
 
     private boolean takeToken() {
