@@ -134,9 +134,24 @@ def plot_rates(results: list[Json]) -> Figure:
 
 
 def plot_scaling(results: list[Json]) -> Figure:
-    """Latency and goodput by node count."""
-    measurements = list_measurements(results)
-    return plot_latency_curve(measurements, [len(measurement["nodes"]) for measurement in measurements], "nodes")
+    """Latency at the rates that all files share, and the highest goodput, by node count. Each file is one cluster."""
+    figure, (latency_axes, rate_axes) = plt.subplots(1, 2, figsize=(11, 4), layout="constrained")
+    runs = sorted((result["measurements"] for result in results), key=lambda run: len(run[0]["nodes"]))
+    node_counts = [len(run[0]["nodes"]) for run in runs]
+    # The last measurement at a rate has the warmest nodes.
+    by_rate = [{measurement["settings"]["counts_per_second"]: measurement for measurement in run} for run in runs]
+    for index, rate in enumerate(sorted(set(by_rate[0]).intersection(*by_rate))):
+        for percentile, style in zip(PERCENTILES, ("o--", "o-"), strict=True):
+            values = [read_samples(run[rate], "COUNT").compute_percentile(percentile) for run in by_rate]
+            latency_axes.plot(node_counts, values, style, color=f"C{index}", label=f"p{percentile}, {rate:.0f}/s")
+    format_latency_axes(latency_axes, "count latency, ms")
+    latency_axes.legend(loc="upper center", ncols=3, fontsize="small", bbox_to_anchor=(0.5, 1.16))
+    rate_axes.plot(node_counts, [max(map(compute_goodput, run)) for run in runs], marker="o")
+    rate_axes.set(ylabel="most answered counts/s", ylim=(0, 1.2 * rate_axes.get_ylim()[1]))
+    rate_axes.grid(alpha=0.3)
+    for axes in (latency_axes, rate_axes):
+        axes.set(xlabel="nodes", xticks=node_counts)
+    return figure
 
 
 def plot_nodes(results: list[Json]) -> Figure:
