@@ -12,6 +12,9 @@ final class Endpoint {
 
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A burst can delay a check this long, and a suspicion sends all of the node's requests a second time. */
+    private static final long MIN_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
     final URI url;
     /** Null until discovery has reported one. */
     volatile @Nullable String zone;
