@@ -13,7 +13,7 @@ final class Endpoint {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A burst can delay a check this long, and a suspicion sends all of the node's requests a second time. */
-    private static final long MIN_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long MIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     final URI url;
     /** Null until discovery has reported one. */
@@ -86,7 +86,7 @@ final class Endpoint {
 
     /** Returns whether the suspicion is new. */
     synchronized boolean suspectIfCheckOverdue(long now, long timeoutNanos) {
-        if (isSuspected || !isCheckPending || now - checkStartNanos < timeoutNanos) {
+        if (isSuspected || !isCheckPending || now - checkStartNanos < Math.max(MIN_CHECK_NANOS, timeoutNanos)) {
             return false;
         }
         suspect();
