@@ -32,6 +32,7 @@ final class AdminClient implements ClusterAdmin {
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
+    private final DirectoryStore store;
     private final Membership membership;
     private final DirectorySync sync;
     private final RangeSurveyor surveyor;
@@ -42,6 +43,7 @@ final class AdminClient implements ClusterAdmin {
             Environment environment,
             Transport transport,
             Directory directory,
+            DirectoryStore store,
             Membership membership,
             DirectorySync sync,
             RangeSurveyor surveyor,
@@ -50,6 +52,7 @@ final class AdminClient implements ClusterAdmin {
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
+        this.store = store;
         this.membership = membership;
         this.sync = sync;
         this.surveyor = surveyor;
@@ -144,7 +147,9 @@ final class AdminClient implements ClusterAdmin {
                         ErrorCode.LIMIT_EXCEEDED,
                         "a metadata entry holds at most " + MAX_METADATA_CHARACTERS + " characters, not " + length);
             }
-            return sendCommand(new AdminCommand.PutMetadata(key, value), timeout);
+            // Otherwise this node could restart alone without a new token, or with a revoked one.
+            return sendCommand(new AdminCommand.PutMetadata(key, value), timeout)
+                    .thenCompose(_ -> store.saveNow());
         });
     }
 

@@ -9,7 +9,9 @@ import io.orthant.server.runtime.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,7 @@ final class DirectoryStore {
 
     private final Environment environment;
     private final Directory directory;
+    private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     private long clusterId;
     private long savedSequence;
     private long savedMembershipVersion;
@@ -84,19 +87,34 @@ final class DirectoryStore {
         });
     }
 
+    /** Completes on the event loop after an attempt to save the directory as it is now. */
+    CompletableFuture<Void> saveNow() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        waiters.add(result);
+        saveIfChanged();
+        return result;
+    }
+
     void saveIfChanged() {
         boolean areRoutesDue = directory.getSequence() != savedSequence
                 && environment.loop().getNanoTime() - savedAtNanos >= ROUTE_SAVE_NANOS;
-        if (isSaving || (!areRoutesDue && directory.getMembershipVersion() == savedMembershipVersion)) {
+        boolean isDue = areRoutesDue || directory.getMembershipVersion() != savedMembershipVersion;
+        if (isSaving || (!isDue && waiters.isEmpty())) {
             return;
         }
         isSaving = true;
+        List<CompletableFuture<Void>> servedWaiters = List.copyOf(waiters);
+        waiters.clear();
         StoredDirectory stored = captureDirectory();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
             boolean isSaved = tryWriteDirectory(stored);
             environment.loop().execute(() -> {
                 isSaving = false;
                 savedSequence = isSaved ? savedSequence : -1;
+                servedWaiters.forEach(waiter -> waiter.complete(null));
+                if (!waiters.isEmpty()) {
+                    saveIfChanged();
+                }
             });
         });
     }

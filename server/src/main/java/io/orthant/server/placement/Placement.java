@@ -48,7 +48,8 @@ public final class Placement {
         sync = new DirectorySync(environment, transport, directory, membership, monitor::reportLedRanges);
         surveyor = new RangeSurveyor(environment, transport, directory, sync);
         view = new DirectoryView(directory, sync, () -> membership.hasJoined() && replicas.isStarted());
-        admin = new AdminClient(environment, transport, directory, membership, sync, surveyor, view::updateReadiness);
+        admin = new AdminClient(
+                environment, transport, directory, store, membership, sync, surveyor, view::updateReadiness);
     }
 
     /** Gives the transport the stored cluster ID and addresses, so call it on the loop before the replicas start. */
