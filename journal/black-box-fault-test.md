@@ -48,6 +48,7 @@ node with a 512 MiB heap served only two at once. 3ed1e14 reserves by the size o
 At commit d9677d1, `dimension_033` went through 268 splits and 959 moves with 58 kills and pauses, and no violation. The same
 without faults, 2,575 splits and moves, had one refusal: a page tried sizes of 4,096, 65,536 and a million in turn, so 67,000
 IDs still reserved 36 MB. A page now reserves after the count that precedes it (59e1ab4), which also saves the smaller attempts.
+The same seed then ran 271 splits and 2,499 moves with no failed request (f7b4368).
 
 ## The cost of the proxies
 

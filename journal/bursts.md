@@ -51,6 +51,13 @@ queries jump, it sends a batch every 4 ms whatever the slots, then holds later q
 No gain: a lower priority or `SCHED_BATCH` or `SCHED_IDLE` for the evaluating threads, binding them to disjoint sets of cores,
 and diverting ranges by backlog.
 
+## Result
+
+With bursts every 10 s and a faster evaluator (49c76b0), six bursts had a p99 of 162 ms, and 158 ms with TLS. Nine of the twelve
+ended within 151 ms. The client's liveness check now waits at least 40 ms, since a false suspicion would send a node's share of the
+burst twice; that came from reading the code. A sixth run of settings was discarded: the host took 5% of the CPU time, and ordinary
+counts had a p50 of 52 ms.
+
 ## What is left
 
 In one traced burst, the kernel kept a node's four runnable threads on two or three vCPUs for 100 ms while five others were
