@@ -9,10 +9,11 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from api_statements import ApiCheck
-from checker import check_history
-from cluster import Cluster
+from checker import check_history, find_missing_checks
+from cluster import Cluster, wait_for_recovery
 from faults import FaultInjector
 from history import CELLS, Comparison, Fault
+from isolation import IsolationCheck, request_outage
 from split_races import race_with_splits
 from staged_races import StagedRaces
 from transport import send_request
@@ -46,6 +47,9 @@ def run_workload(arguments: argparse.Namespace, session: Session, cluster: Clust
             FaultInjector(cluster, workload).inject_faults(arguments.duration, arguments.faults)
         else:
             time.sleep(arguments.duration)
+            with workload.placement_lock:
+                IsolationCheck(session).probe_outage(request_outage)
+            wait_for_recovery(session.urls)
         workload.stop_clients()
         workload.read_final_state()
         ApiCheck(session).check_statements()
@@ -65,6 +69,7 @@ def print_report(session: Session, range_bounds: list[int]) -> bool:
     """Returns whether all promises held."""
     history = session.history
     check_counts, violations = check_history(history.events, range_bounds)
+    violations += find_missing_checks(check_counts)
     for operation in sorted({operation for operation, _ in history.status_counts}):
         statuses = {status: count for (name, status), count in history.status_counts.items() if name == operation}
         print(f"{operation:20} responses by status: {dict(sorted(statuses.items()))}")

@@ -8,6 +8,21 @@ from itertools import accumulate
 
 from history import CELLS, SLOT_COUNT, Comparison, Event, Read, WriteAttempt
 
+# A run without one of these says nothing about that promise, so it fails.
+REQUIRED_CHECKS = (
+    "register reads",
+    "ledger reads",
+    "one version per range",
+    "random expressions",
+    "no double counting",
+    "splits",
+    "safe retries",
+    "service with a majority",
+    "refusal without a majority",
+    "no partial answer",
+    "API statements",
+)
+
 
 class CellTimeline:
     """The writes of one register in one cell, indexed by version. Version 0 is the empty initial state."""
@@ -95,3 +110,7 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
                 violations.append(f"{promise} at {event.end_time:.3f}: {source}: {detail}")
                 break
     return check_counts, violations
+
+
+def find_missing_checks(check_counts: Counter[str]) -> list[str]:
+    return [f"the run made no check of the kind {kind!r}" for kind in REQUIRED_CHECKS if not check_counts[kind]]

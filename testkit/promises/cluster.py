@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from proxy import Network
@@ -44,11 +45,6 @@ class Node:
             self.process.wait()
             self.process = None
 
-    def is_recovered(self) -> bool:
-        metrics = send_request(self.url, "/metrics").body.decode()
-        has_caught_up = re.search(r"^orthant_replicas_recovering\S* 0(\.0)?$", metrics, re.MULTILINE)
-        return bool(has_caught_up) and send_request(self.url, "/readyz").status == 200
-
 
 class Cluster:
     def __init__(self, program: Path, work_directory: Path, node_count: int, base_port: int, uses_tmpfs: bool) -> None:
@@ -81,11 +77,20 @@ class Cluster:
                 subprocess.run(["umount", node.volume], check=True)
 
     def wait_for_recovery(self) -> None:
-        def are_ranges_replicated() -> bool:
-            response = send_request(self.nodes[0].url, "/v1/ranges")
-            ranges = response.parse_json()["ranges"] if response.status == 200 else []
-            return bool(ranges) and all(len(entry["in_sync_replicas"]) >= 3 for entry in ranges)
+        wait_for_recovery([node.url for node in self.nodes])
 
-        for node in self.nodes:
-            wait_until(node.is_recovered, 90, f"node {node.node_id} to be ready without recovering replicas")
-        wait_until(are_ranges_replicated, 90, "three in-sync replicas of every range")
+
+def wait_for_recovery(urls: list[str]) -> None:
+    def is_node_recovered(url: str) -> bool:
+        metrics = send_request(url, "/metrics").body.decode()
+        has_caught_up = re.search(r"^orthant_replicas_recovering\S* 0(\.0)?$", metrics, re.MULTILINE)
+        return bool(has_caught_up) and send_request(url, "/readyz").status == 200
+
+    def are_ranges_replicated() -> bool:
+        response = send_request(urls[0], "/v1/ranges")
+        ranges = response.parse_json()["ranges"] if response.status == 200 else []
+        return bool(ranges) and all(len(entry["in_sync_replicas"]) >= 3 for entry in ranges)
+
+    for url in urls:
+        wait_until(partial(is_node_recovered, url), 90, f"{url} to be ready without recovering replicas")
+    wait_until(are_ranges_replicated, 90, "three in-sync replicas of every range")

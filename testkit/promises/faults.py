@@ -4,17 +4,15 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from cluster import Cluster, Node
-from history import LEDGER_OFFSET, Comparison, Fault
+from history import Comparison, Fault
+from isolation import FAULT_SECONDS, IsolationCheck
 from transport import send_request, send_until_success
 from workload import Workload
 
-# Longer than an election, and than the 3 s after which a node is reported down.
-FAULT_SECONDS = 4
 # After this long the controller rebuilds a silent node's replicas (docs/operations.md).
 DEAD_NODE_SECONDS = 30
 
@@ -36,7 +34,7 @@ class FaultInjector:
             "drain": self.drain_node,
             "empty_disk": self.erase_disk,
             "old_disk": self.restore_old_disk,
-            "lost_majority": self.probe_lost_majority,
+            "lost_majority": lambda _: self.probe_lost_majority(),
         }
         if cluster.uses_tmpfs:
             self.faults["full_disk"] = self.fill_disk
@@ -141,48 +139,16 @@ class FaultInjector:
         if not nodes[0].is_running():
             nodes[0].start_process()
 
-    def probe_lost_majority(self, nodes: list[Node]) -> None:
-        """Kills two nodes, then counts and writes in every range through every other node."""
-
-        def list_ranges() -> list[dict[str, Any]]:
-            return list(send_until_success(nodes[2].url, "/v1/ranges").parse_json()["ranges"])
-
+    def probe_lost_majority(self) -> None:
         with self.workload.placement_lock:
-            time.sleep(FAULT_SECONDS / 2)
-            self.cluster.wait_for_recovery()
-            ranges = list_ranges()
-            for node in nodes[:2]:
-                node.kill_process()
-            time.sleep(FAULT_SECONDS)
-            # An automatic move or split may have changed a range in the meantime.
-            layout = [(entry["from_id"], entry["to_id"], set(entry["replicas"])) for entry in list_ranges()]
-            killed_ids = {node.node_id for node in nodes[:2]}
-            with ThreadPoolExecutor(64) as executor:
-                probes = [
-                    executor.submit(self.probe_range, node.url, entry, not killed_ids <= set(entry["replicas"]))
-                    for entry in ranges
-                    if (entry["from_id"], entry["to_id"], set(entry["replicas"])) in layout
-                    if len(entry["replicas"]) == 3 and not entry["learners"]
-                    for node in nodes[2:]
-                ]
-            for probe in probes:
-                probe.result()
-            for node in nodes[:2]:
-                node.start_process()
+            IsolationCheck(self.workload.session).probe_outage(self.kill_temporarily)
 
-    def probe_range(self, url: str, entry: dict[str, Any], has_majority: bool) -> None:
-        prefix = self.workload.session.prefix
-        interval = {"from_id": entry["from_id"], "to_id": entry["to_id"]}
-        update = {"op": "add", "tag": prefix + "probe", "user_ids": [entry["from_id"] + LEDGER_OFFSET - 1]}
-        requests: dict[str, dict[str, object]] = {
-            # Not every range knows the tag, so some must ask ranges that may be down.
-            "/v1/count": {"expression": prefix + "constant:0", **interval},
-            "/v1/updates": {"updates": [update]},
-        }
-        for path, body in requests.items():
-            response = send_request(url, path, body)
-            problem = response.parse_json() if response.status == 503 else {}
-            actual = [response.status, [failed["from_id"] for failed in problem.get("failed_ranges", [])]]
-            expected = [200, []] if has_majority else [503, [entry["from_id"]]]
-            description = f"{path} in range {entry['range_id']} on {entry['replicas']}"
-            self.history.record_comparison("isolation of failures", description, response, actual, expected)
+    @contextmanager
+    def kill_temporarily(self, urls: list[str]) -> Iterator[None]:
+        nodes = [node for node in self.cluster.nodes if node.url in urls]
+        print("killing", *(node.node_id for node in nodes), flush=True)
+        for node in nodes:
+            node.kill_process()
+        yield
+        for node in nodes:
+            node.start_process()

@@ -23,6 +23,8 @@ SLOT_COUNT = 32
 DELETED_SLOT_OFFSET = 64
 # The ledger is a tag to which each write of one register appends the ID cell + LEDGER_OFFSET + version.
 LEDGER_OFFSET = 128
+# The isolation check adds the ID from_id + PROBE_OFFSET to each range.
+PROBE_OFFSET = LEDGER_OFFSET - 1
 MAX_VERSION = CHUNK_SIZE - LEDGER_OFFSET - 2
 FAULT_STATUSES = (TRANSPORT_ERROR, 429, 503, 504)
 

@@ -1,8 +1,9 @@
 """The checker must accept each allowed history and reject each kind of wrong one."""
 
 import unittest
+from collections import Counter
 
-from checker import check_history
+from checker import REQUIRED_CHECKS, check_history, find_missing_checks
 from history import CELLS, SLOT_COUNT, Event, Outcome, Read, WriteAttempt, encode_version
 
 
@@ -49,3 +50,9 @@ class CheckerTest(unittest.TestCase):
         for ledger, expected in (("2", []), ("0", ["durability"]), ("6", ["rejected writes"])):
             read = Read("r", "ledger", "", 20, 21, CELLS[:1], ledger=ledger)
             assert find_broken_promises(build_write(2, 10, "rejected"), read) == expected
+
+    def test_rejects_a_run_that_never_lost_a_majority(self) -> None:
+        check_counts = Counter(REQUIRED_CHECKS)
+        assert not find_missing_checks(check_counts)
+        del check_counts["refusal without a majority"]
+        assert len(find_missing_checks(check_counts)) == 1

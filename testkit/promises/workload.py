@@ -7,6 +7,7 @@ import traceback
 from collections.abc import Callable
 from functools import partial
 
+from expression_bursts import BurstClient
 from history import CELLS, DENSE_CHUNK_COUNT, MAX_VERSION, Comparison
 from readers import REGISTER_ENDPOINTS, Reader
 from roaring import CHUNK_SIZE
@@ -28,6 +29,9 @@ class Workload:
 
     def start_clients(self) -> None:
         self.reader.load_constants()
+        burst_client = BurstClient(self.session)
+        burst_client.load_tags()
+        self.start_loop(burst_client.update_and_query, 0.5)
         for register, writer_type in WRITER_TYPES.items():
             self.start_loop(partial(self.write_and_read, writer_type(self.session, register)), 0.02)
         for _ in range(READER_COUNT):
