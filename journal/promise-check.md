@@ -18,10 +18,12 @@ throughout. A third of the updates, saves, drops and deletes have a timeout of 2
 
 | Promise | Operations checked | Faults | Result |
 |---|---|---|---|
-| P1: an acknowledged write survives | updates, replace imports in three formats, save, drop, delete | all below | held |
+| P1: an acknowledged write survives | updates, replace imports in three formats, save, drop, delete | all below | held here; finding 6 in the simulator |
 | P2: exact, fresh, one version per range | count, counts, overlap, breakdown, users, both exports, `ALL` | all | held |
+| P2 for any expression, in bursts | 32 simultaneous counts, pages and export plans through one node after each update: random nested expressions over 24 tags with empty, sparse, dense, run and full chunks | all | held |
 | P3: no double or missing user | counts and exports of constant tags over random intervals; 48 splits in a row under unpaced writes | all; none for the 48 splits | held |
-| P4: a lost majority fails alone | a count and an update in each range through each live node, with `failed_ranges` | two of five nodes killed | held |
+| P4: a lost majority fails alone | a count and an update in each range through each live node, with `failed_ranges` | two replicas of a range killed | held |
+| No partial answer; `unverified_tags`; `safe-to-stop` | nine kinds of query over all ranges, an unknown tag in an available range, and the last replica's node, through each live node | the same | held |
 | `rejected` never applies; the rest is durable; `unknown` ends at the next request | writes that are never retried | all | held |
 | Retries apply once; late duplicates get 409 | replays through any node, after restarts, splits and moves | all | held |
 | Service returns by itself | three in-sync replicas after each fault; final reads through every node | all | held |
@@ -33,7 +35,7 @@ The faults: kill one node or all, pause, a 2/3 partition, a one-way cut in each 
 during a drain, a full disk (tmpfs), two nodes down, and an empty or old disk while one peer is stale and the other paused.
 
 Not checked here: Kafka, the console, the Java client's retries, ssh and systemd deployment, zones, TLS under faults,
-`unverified_tags`, damaged files, the 24 hours of producer state, and the figures of `docs/performance.md`.
+backups and tokens under load, damaged files, the 24 hours of producer state, and the figures of `docs/performance.md`.
 
 ## Runs
 
@@ -48,17 +50,26 @@ Local runs used five nodes with 384 MiB heaps on a busy, shared 32-core AMD EPYC
 | ecbbb18 | local | 270 | 22 | 19,831 | 0 |
 | 23527b2 | local | 165 | 15 | 16,144 | 0 |
 | 23527b2 | local, `--faults lost_majority` | 22 | 3 | 6,661 | 0 |
+| 4321e29 | local | 60 | 8, without a lost majority | 5,219 | 0 |
+| db39b10 | local | 300 | 25, each kind at least twice | 23,615 | 0 |
+| db39b10 | 15 two-core VMs, 1 GiB heaps | 170 | 5 power losses of all nodes, 5 of one, a sixth with an empty disk, 3 pauses, a 7/8 partition, a one-way cut; then a lost majority | 13,975 | 0 |
 
 The first run of 23527b2 made no P4 probe: its only `lost_majority` came directly after the load, and the probes skip
-ranges that are moving or splitting. The second run made 72. The checker does not flag such a run, so look for
-`isolation of failures` in its `checks` line.
+ranges that are moving or splitting. The second run made 72. A run now fails if it lacks any of 11 kinds of check, and the
+two nodes are chosen among one range's replicas instead of at random. With `--url`, the checker names them and waits for the
+operator to kill and restart them. The runs of db39b10 made 330 and 806 probes of single ranges, 144 and 52 of them without a majority.
 
-On the same 15 VMs, `testkit/faults` at 9bcc7f2 ran 170 s with 7 power losses of all nodes and 5 of one, 66 splits and
-229 moves, without a violation. The product's authors made both VM runs.
+On the 15 one-core VMs, `testkit/faults` at 9bcc7f2 ran 170 s with 7 power losses of all nodes and 5 of one, 66 splits and
+229 moves, without a violation. The product's authors made both runs on those VMs.
+
+On the 15 two-core VMs, `testkit/faults` at db39b10 ran 120 s with 5 power losses of all nodes and 5 of one, 75 splits,
+222 moves and 4,876 checked reads, without a violation. A second model, which wrote none of the product, made the runs of
+db39b10, each once. It added the random expressions, since the evaluator's loops had been rewritten and the check had only one
+expression over dense data, and the probes for partial answers.
 
 ## Findings
 
-No run gave a wrong answer or lost an acknowledged write.
+No run on real processes gave a wrong answer or lost an acknowledged write. Two simulator seeds did (finding 6).
 
 | | Finding | Resolution |
 |---|---|---|
@@ -67,6 +78,7 @@ No run gave a wrong answer or lost an acknowledged write.
 | 3 | `cluster add-node` dropped the cluster's server options, such as `--backup-dir` | The new node inherits them |
 | 4 | With one range lost, `cluster start` waited 3 minutes and then stopped every node | The nodes keep running |
 | 5 | With two of three disks erased, no log line says why the ranges stay unavailable | `LostRangeReporter` logs it once a minute |
+| 6 | At db39b10, 2 of 100,000 simulator seeds lose an acknowledged write: all nodes lose power just after it, and one follower's last log batch is damaged | Open; see [simulator.md](simulator.md#an-open-loss-a-damaged-last-batch-after-a-power-loss) |
 
 94 variants of a CSV file and two ID lists (separators, encodings, titles, spreadsheet numbers) were read correctly or
 refused with the cause.
@@ -127,6 +139,3 @@ No maximum grew beyond a few threads. The soak predates the last hour of commits
 
 `DataDirectoryTest` opens a data directory and restores a backup of format version 1, both in
 `testkit/src/test/resources`, and checks their counts.
-
-After the last code change, commit 4321e29, a run of 60 s made 5,219 checks under 8 faults with no violation. It included no lost
-majority.

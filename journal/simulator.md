@@ -56,6 +56,28 @@ leader ignores claims below the highest term that it has seen, and a term can va
 the search forgets that term every 28 rounds; both seeds and seeds 1 to 1,500 pass there. The first regression test passed without the
 fix, because the write went through a follower; `WriteCoordinatorTest` now sends it through the range's own members.
 
+## An open loss: a damaged last batch after a power loss
+
+At commit db39b10, **99,998 of seeds 1 to 100,000 pass, and seeds 60740 and 80380 lose an acknowledged write.** The run covers 489
+simulated hours, 1,223,592 faults, 96,396 losses of state, 260,235 moves, 5,682,462 acknowledged writes and 7,617,246 checked queries.
+It took 126 to 173 s on each of ten eight-core VMs.
+
+Both seeds fail `ANSWER`, and their traces show the same sequence:
+
+1. The leader and one follower store a write, which is acknowledged. The third replica lags.
+2. All nodes lose power, 17 and 29 ms later. The leader has not yet stored the follower's latest log position.
+3. A bit flips in the follower's last log batch, which it drops as a torn tail.
+4. The leader is reachable while the follower starts, but reports an earlier position, so the follower does not recover.
+5. The leader is cut off. The follower wins an election with the lagging replica, without the entry.
+
+The check is right. This is the limit on damage to the last batch in `docs/guarantees.md`, but wider than it was described: a
+reachable peer is not enough if that peer lost power too. It needs damage to fsynced data, and occurred in 2 of 16,110 injections
+of a damaged log. The simulator was left unchanged, so both seeds reproduce at that commit with `testkit/simulate --trace`.
+
+Neither of two remedies was built or measured. A node could recover whenever it drops a tail, but then a range could need all three
+replicas after an ordinary power loss. Or the log could checksum each sector, to tell an unwritten sector from a damaged one, which
+needs a new format.
+
 ## Wrong alarms of the checks
 
 - A parent and its right half do overlap on one node, briefly after a restart, until the parent replays the split.
@@ -73,31 +95,34 @@ this case. Followers now report their position to each other, which narrows it t
 
 ## Planted bugs
 
-`testkit/plant-bugs` at commit 53c70ca. Seeds run in order from 1.
+`testkit/plant-bugs` at commit f7b4368 catches 24 of 24. Seeds run in order from 1.
 
 | Patch | First failing seed | Caught by |
 |---|---|---|
-| `accept-before-fsync` | 1,963 | `ANSWER` |
-| `ack-at-commit` | 7 | `ANSWER` |
+| `accept-before-fsync` | 12 | `LIVENESS` |
+| `ack-at-commit` | 554 | `ANSWER` |
 | `attest-from-old-disk` | 4 | `ANSWER` |
+| `infer-before-leader-fsync` | 193 | `LIVENESS` |
+| `infer-before-own-fsync` | 397 | `DIVERGENCE` |
 | `minority-read` | 1 | `ISOLATION` |
 | `no-bounds-check-at-apply` | 2 | `ANSWER` |
 | `no-checkpoint-fsync` | 2 | `LIVENESS` |
-| `no-commit-index-check` | 16 | `ANSWER` |
-| `no-copy-detection` | 251 | `ELECTION` |
-| `no-deduplication` | 8 | `ANSWER` |
+| `no-commit-index-check` | 4 | `ANSWER` |
+| `no-copy-detection` | 172 | a node stops |
+| `no-deduplication` | 4 | `ANSWER` |
 | `no-log-fsync` | 2 | `LIVENESS` |
-| `no-rollback-evidence` | 4 | `ELECTION` |
+| `no-restart-floor` | 35 | `ANSWER` |
+| `no-rollback-evidence` | 4 | `ANSWER` |
 | `no-snapshot-fsync` | 2 | `LIVENESS` |
 | `no-stale-sequence-check` | 2 | `ANSWER` |
 | `no-term-check` | 172 | `ANSWER` |
-| `no-tiling-gap-check` | 16 | `ANSWER` |
-| `no-tiling-overlap-check` | 101 | `ANSWER` |
-| `split-parent-attests` | 21 | `ANSWER` |
-| `unknown-reported-as-rejected` | 76 | `ANSWER` |
+| `no-tiling-gap-check` | 21 | `ANSWER` |
+| `no-tiling-overlap-check` | 49 | `ANSWER` |
+| `split-parent-attests` | 16 | `ANSWER` |
+| `unknown-reported-as-rejected` | 61 | `ANSWER` |
 | `vote-for-shorter-log` | 4 | a node stops |
 | `vote-from-old-disk` | 2 | `LIVENESS` |
-| `vote-twice` | 585 | `ELECTION` |
+| `vote-twice` | 148 | `ELECTION` |
 
 One more patch was tried and is not kept: dropping the generation check from rule L survived 4,000 seeds. The likely reason
 is that a leader waits for every configuration change that it has committed before it evaluates, so the term check already
