@@ -72,6 +72,19 @@ final class LogFormat {
         return file.asSlice(offset, length).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
+    /** Returns whether the invalid batch at {@code offset} was written in full, and has one flipped bit. */
+    static boolean hasFlippedBit(MemorySegment file, long offset) {
+        long bodyOffset = offset + HEADER_BYTES;
+        Header header = readHeader(file, offset);
+        if (header == null) {
+            int checkedBytes = HEADER_BYTES - Integer.BYTES;
+            return bodyOffset <= file.byteSize()
+                    && BitFlips.hasFlippedBit(file, offset, checkedBytes, file.get(INT, offset + checkedBytes));
+        }
+        return bodyOffset + header.bodyLength() <= file.byteSize()
+                && BitFlips.hasFlippedBit(file, bodyOffset, header.bodyLength(), header.bodyChecksum());
+    }
+
     /** Returns the header at {@code offset}, or null if there is no intact one. */
     static @Nullable Header readHeader(MemorySegment file, long offset) {
         if (offset + HEADER_BYTES > file.byteSize() || file.get(INT, offset) != MAGIC) {

@@ -80,6 +80,9 @@ public final class LogReader {
             batches.add(new Batch(header, body));
             offset = LogFormat.align(bodyOffset + header.bodyLength());
         }
+        if (LogFormat.hasFlippedBit(file, offset)) {
+            throw new CorruptLogException("log file " + name + " has a flipped bit in the batch at offset " + offset);
+        }
         for (long later = offset + LogFormat.ALIGNMENT; later < file.byteSize(); later += LogFormat.ALIGNMENT) {
             Header header = LogFormat.readHeader(file, later);
             if (header != null

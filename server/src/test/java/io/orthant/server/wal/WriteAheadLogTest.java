@@ -68,6 +68,27 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void tellsAFlippedBitInTheLastBatchFromAnUnwrittenByte() throws IOException {
+        writeItems(2, Long.MAX_VALUE);
+        String name = LogFormat.toFileName(1);
+        byte[] content = environment.disk().readFile(name);
+        int bodyLength = LogFormat.readHeader(environment.disk().mapFile(name), BATCH_BYTES)
+                .bodyLength();
+        for (int offset = BATCH_BYTES; offset < BATCH_BYTES + LogFormat.HEADER_BYTES + bodyLength; offset++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte[] damaged = content.clone();
+                damaged[offset] ^= (byte) (1 << bit);
+                environment.disk().replaceFile(name, damaged);
+                if (damaged[offset] == 0) {
+                    assertThat(readNumbers()).containsExactly(0);
+                } else {
+                    assertThatThrownBy(this::readNumbers).isInstanceOf(CorruptLogException.class);
+                }
+            }
+        }
+    }
+
+    @Test
     void reportsAMissingFile() throws IOException {
         writeItems(10, 3 * BATCH_BYTES);
         environment.disk().deleteFile(LogFormat.toFileName(1));

@@ -47,8 +47,9 @@ class BulkPacerTest {
     void startsSlowlyGrowsWhileCountsAreFastAndFallsQuickly() {
         startCounts(MILLISECOND);
         keepStepsWaiting(Kind.EXPORT_START, MILLISECOND);
-        assertThat(measureRate(Kind.EXPORT_START)).isBetween(100, 200);
-        assertThat(measureRate(Kind.EXPORT_START)).isBetween(220, 400);
+        int firstRate = measureRate(Kind.EXPORT_START);
+        assertThat(firstRate).isBetween(100, 200);
+        assertThat(measureRate(Kind.EXPORT_START)).isCloseTo(2 * firstRate, withinPercentage(15));
         countLatencyNanos = 2 * BulkPacer.SLOW_COUNT_NANOS;
         simulation.runFor(Duration.ofMillis(600));
         assertThat(measureRate(Kind.EXPORT_START)).isCloseTo(MIN_STEPS_PER_SECOND, withinPercentage(10));
