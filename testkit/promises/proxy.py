@@ -1,12 +1,11 @@
 """A TCP proxy in front of each node's peer port, which can stall the bytes from one node to another."""
 
 import contextlib
-import os
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 
 class Network:
@@ -29,16 +28,13 @@ class Network:
 
     def find_source_node(self, client: socket.socket) -> str:
         """Returns the node whose process owns the other end of the connection."""
-        ports = [f"{address[1]:04X}" for address in (client.getpeername(), client.getsockname())]
-        rows = (line.split() for name in ("tcp", "tcp6") for line in Path("/proc/net", name).read_text().splitlines())
-        links = {f"socket:[{row[9]}]" for row in rows if [row[1][-4:], row[2][-4:]] == ports}
+        # Reading /proc here takes the GIL per file, and can outlast a node's handshake, whose retries then pile up.
+        ports = f"sport = :{client.getpeername()[1]} and dport = :{client.getsockname()[1]}"
+        owners = subprocess.check_output(["ss", "--tcp", "--numeric", "--processes", ports], text=True)
         for node_id, process_id in self.get_process_ids().items():
-            with contextlib.suppress(OSError):
-                for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
-                    with contextlib.suppress(OSError):
-                        if os.readlink(descriptor) in links:
-                            return node_id
-        raise ConnectionError(f"no node owns the connection between the hexadecimal ports {ports}")
+            if f"pid={process_id}," in owners:
+                return node_id
+        raise ConnectionError(f"no node owns the connection with {ports}")
 
     def serve_connection(self, client: socket.socket, node_id: str, target_port: int) -> None:
         with contextlib.suppress(OSError), client, socket.create_connection(("127.0.0.1", target_port)) as server:
