@@ -78,7 +78,7 @@ No run on real processes gave a wrong answer or lost an acknowledged write. Two 
 | 3 | `cluster add-node` dropped the cluster's server options, such as `--backup-dir` | The new node inherits them |
 | 4 | With one range lost, `cluster start` waited 3 minutes and then stopped every node | The nodes keep running |
 | 5 | With two of three disks erased, no log line says why the ranges stay unavailable | `LostRangeReporter` logs it once a minute |
-| 6 | At db39b10, 2 of 100,000 simulator seeds lose an acknowledged write: all nodes lose power just after it, and one follower's last log batch is damaged | Open; see [simulator.md](simulator.md#an-open-loss-a-damaged-last-batch-after-a-power-loss) |
+| 6 | At db39b10, 2 of 100,000 simulator seeds lose an acknowledged write: all nodes lose power just after it, and one follower's last log batch is damaged | Fixed for one flipped bit in 9a000f4; see [simulator.md](simulator.md#a-loss-a-damaged-last-batch-after-a-power-loss) |
 
 94 variants of a CSV file and two ID lists (separators, encodings, titles, spreadsheet numbers) were read correctly or
 refused with the cause.
@@ -86,6 +86,11 @@ refused with the cause.
 Two false alarms. The first probes of P4 sent `timeout_ms=500`, and 14 got 504 instead of 503; they now use the default
 timeout and also compare `failed_ranges`. And one node died while it was stopped by SIGSTOP, at the moment when the shell that
 had started the run ended. A stopped process cannot exit by itself. The checker now records exit codes; it did not recur.
+
+A third false alarm: the first run at 9a000f4 did not reach three in-sync replicas within 90 s of a partition. A second run stalled
+after a partition too, and 50 s later 15 to 17 threads of the checker were still reading `/proc/net/tcp`. Its proxy looked up the
+owner of each new connection there, under the GIL, while a node gives up a silent connection after 3.5 s and opens another. The
+lookup now runs in `ss`. No check, limit or timing changed.
 
 ## Does the checker find bugs?
 

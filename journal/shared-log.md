@@ -19,7 +19,11 @@ that is further behind gets a snapshot. The alternative, an index into the log f
 durable. Rewriting makes what was read durable, and leaves no torn tail in the middle of the log.
 
 **A torn tail against damage.** Only one batch is ever in flight, so a valid header after an invalid batch proves damage.
-Damage to the very last batch looks like a torn write; the peers' remembered log position reveals it.
+Damage to the very last batch looks like a torn write; the peers' remembered log position reveals it, unless they lost power at the
+same moment ([simulator.md](simulator.md)). So the reader also asks whether one bit explains the checksum's mismatch. A torn write
+leaves zeros, so a wrong bit in a byte that is not zero, in a batch without a zero sector, is damage. Correcting that bit was
+rejected, since wider damage can match by chance and would then be accepted. Treating every mismatch without a zero sector as damage
+was rejected too: it would quarantine a node whose disk tears within a sector.
 
 **A split does not wait for the disk.** Three designs were considered for the right half's durability:
 

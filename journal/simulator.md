@@ -56,7 +56,7 @@ leader ignores claims below the highest term that it has seen, and a term can va
 the search forgets that term every 28 rounds; both seeds and seeds 1 to 1,500 pass there. The first regression test passed without the
 fix, because the write went through a follower; `WriteCoordinatorTest` now sends it through the range's own members.
 
-## An open loss: a damaged last batch after a power loss
+## A loss: a damaged last batch after a power loss
 
 At commit db39b10, **99,998 of seeds 1 to 100,000 pass, and seeds 60740 and 80380 lose an acknowledged write.** The run covers 489
 simulated hours, 1,223,592 faults, 96,396 losses of state, 260,235 moves, 5,682,462 acknowledged writes and 7,617,246 checked queries.
@@ -77,6 +77,10 @@ of a damaged log. The simulator was left unchanged, so both seeds reproduce at t
 Neither of two remedies was built or measured. A node could recover whenever it drops a tail, but then a range could need all three
 replicas after an ordinary power loss. Or the log could checksum each sector, to tell an unwritten sector from a damaged one, which
 needs a new format.
+
+A third remedy needs neither: the reader [recognizes one flipped bit](shared-log.md) by its CRC syndrome. With it and an unchanged
+simulator, **seeds 1 to 100,000 pass at commit 9a000f4**. The simulator flips only single bits, so this says nothing about wider
+damage to the last batch, which remains a documented limit.
 
 ## Wrong alarms of the checks
 
