@@ -19,11 +19,7 @@ that is further behind gets a snapshot. The alternative, an index into the log f
 durable. Rewriting makes what was read durable, and leaves no torn tail in the middle of the log.
 
 **A torn tail against damage.** Only one batch is ever in flight, so a valid header after an invalid batch proves damage.
-Damage to the very last batch looks like a torn write; the peers' remembered log position reveals it, unless they lost power at the
-same moment ([simulator.md](simulator.md)). So the reader also asks whether one bit explains the checksum's mismatch. A torn write
-leaves zeros, so a wrong bit in a byte that is not zero, in a batch without a zero sector, is damage. Correcting that bit was
-rejected, since wider damage can match by chance and would then be accepted. Treating every mismatch without a zero sector as damage
-was rejected too: it would quarantine a node whose disk tears within a sector.
+The last batch needs [other evidence](#damage-to-the-last-batch).
 
 **A split does not wait for the disk.** Three designs were considered for the right half's durability:
 
@@ -35,6 +31,26 @@ was rejected too: it would quarantine a node whose disk tears within a sector.
 
 The third is used. Until that checkpoint is in the log the parent takes none past the split: otherwise a power loss of all
 nodes at that moment would lose the right half everywhere.
+
+## Damage to the last batch
+
+An invalid last batch is either torn, and was never acknowledged, or damaged after its fsync. The peers' remembered log position
+reveals the second case, unless they are unreachable or lost power at the same moment ([simulator.md](simulator.md)).
+
+| Option | Outcome |
+|---|---|
+| Recover after every dropped batch | An ordinary power loss of all nodes would need all three replicas. Not built |
+| Ask whether one bit explains the checksum's mismatch | Built in 9a000f4, and removed: two flipped bits still lost a write |
+| A checksum in each sector | Needs a new format and a copy of each batch to read it, and still takes a zeroed sector for a tear. Not built |
+| Torn only if a sector is all zeros | Chosen. A bitset has such sectors by itself, so the header counts them, in a field that was reserved. Its old value, 0, errs toward "torn" |
+| An unsynced marker behind the batch | It shares the batch's last sector, so one bad sector destroys both. Not built |
+| An unsynced marker in a file of its own | Chosen too. It costs one `pwrite` of 12 bytes per batch, and also reveals zeroed sectors, truncation and a deleted newest file. A power loss can undo it |
+
+The marker proves a loss, so its evidence is `CERTAIN`. The sector rule gives only `SUSPECTED`, since a disk may tear within a
+sector: a cluster of such disks then resumes by a unanimous election, without an operator. Neither quarantines the node's files.
+
+What remains is damage that restores the very state before the write (zeros or a shorter file), together with a power loss that
+undoes the marker. That disk equals one whose fsync never finished, so only a second fsync could tell them apart.
 
 ## Zeros ahead of the log
 

@@ -78,9 +78,10 @@ Neither of two remedies was built or measured. A node could recover whenever it 
 replicas after an ordinary power loss. Or the log could checksum each sector, to tell an unwritten sector from a damaged one, which
 needs a new format.
 
-A third remedy needs neither: the reader [recognizes one flipped bit](shared-log.md) by its CRC syndrome. With it and an unchanged
-simulator, **seeds 1 to 100,000 pass at commit 9a000f4**. The simulator flips only single bits, so this says nothing about wider
-damage to the last batch, which remains a documented limit.
+A third remedy needs neither: the reader recognized one flipped bit by its CRC syndrome. With it and an unchanged
+simulator, **seeds 1 to 100,000 pass at commit 9a000f4**. The simulator flipped only single bits, so this said nothing about wider
+damage. A [general rule](shared-log.md#damage-to-the-last-batch) has replaced that remedy, and the simulator now flips up to 8 bits, overwrites or zeroes
+a sector, and truncates or deletes a file, half of the time at the end of the log.
 
 ## Wrong alarms of the checks
 

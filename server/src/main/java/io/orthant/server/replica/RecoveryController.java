@@ -5,6 +5,7 @@ import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.RollbackDetector.Evidence;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.wal.LogCondition;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,9 +54,23 @@ final class RecoveryController {
     }
 
     /** Must precede the first images of this boot, which make the recovery durable. */
-    static void recoverFromCopy(NodeStore store, Collection<Replica> replicas) {
-        LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
-        beginRecovery(store, replicas, StateLoss.SUSPECTED);
+    static void handleLogCondition(LogCondition condition, NodeStore store, Collection<Replica> replicas) {
+        switch (condition) {
+            case INTACT -> {}
+            case COPIED -> {
+                LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
+                beginRecovery(store, replicas, StateLoss.SUSPECTED);
+            }
+            case INVALID_END -> {
+                LOGGER.warn("The log's last batch is invalid; the replicas take no part until they have caught up");
+                beginRecovery(store, replicas, StateLoss.SUSPECTED);
+            }
+            case LOST_END -> {
+                LOGGER.error("The end of the log was fsynced but is damaged or missing; the replicas take no part until"
+                        + " they have caught up. A range without other replicas needs a backup or --accept-data-loss");
+                beginRecovery(store, replicas, StateLoss.CERTAIN);
+            }
+        }
     }
 
     /** Runs {@code callback} once all peers have reported what they saw of this disk, or the wait for them is over. */

@@ -269,9 +269,7 @@ public final class ReplicaHost implements LocalReplicas {
                         new Replica(this, storedReplica.replicaId, state, storedReplica.log, storedReplica.hardState));
             }
         }
-        if (stored.log().isCopy()) {
-            RecoveryController.recoverFromCopy(opened, replicas.values());
-        }
+        RecoveryController.handleLogCondition(stored.log().condition(), opened, replicas.values());
         for (StoredReplica storedReplica : stored.replicas()) {
             Replica replica = replicas.get(storedReplica.image.descriptor().getRangeId());
             if (replica != null) {

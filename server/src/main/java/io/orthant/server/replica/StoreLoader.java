@@ -96,7 +96,7 @@ final class StoreLoader {
             }
         }
         return new StoredNode(
-                new LogReader.Content(List.of(), log.sequence(), log.nextFileNumber(), log.isCopy()),
+                new LogReader.Content(List.of(), log.sequence(), log.nextFileNumber(), log.condition()),
                 image == null
                         ? null
                         : new NodeImage(

@@ -218,6 +218,13 @@ public final class DirectoryDisk implements Disk, Closeable {
         }
 
         @Override
+        public void overwriteStart(ByteBuffer source) throws IOException {
+            for (long offset = 0; source.hasRemaining(); ) {
+                offset += channel.write(source, offset);
+            }
+        }
+
+        @Override
         public void sync() throws IOException {
             syncData();
             if (!isNameSynced) {

@@ -2,6 +2,7 @@ package io.orthant.server.runtime;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ public interface Disk {
     interface OutputFile extends WritableByteChannel {
         /** Makes the bytes written so far, and the file's name, durable. */
         void sync() throws IOException;
+
+        /** Replaces the first bytes of the file, at most 512. Until the next sync, a power loss may undo that. */
+        void overwriteStart(ByteBuffer source) throws IOException;
     }
 
     /** Returns the names that start with {@code prefix}, sorted. */

@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class LogFileWriter {
     private final Disk disk;
     private final RecordCodec codec;
+    private final EndMarker endMarker;
     private Disk.@Nullable OutputFile file;
     private long fileNumber;
+    private long fileBytes;
     private long identityHash;
 
     LogFileWriter(Disk disk, RecordCodec codec) {
         this.disk = disk;
         this.codec = codec;
+        endMarker = new EndMarker(disk);
     }
 
     /** Returns the size of the batch. */
@@ -37,16 +40,24 @@ final class LogFileWriter {
                 buffer.setIntLE(lengthOffset, buffer.writerIndex() - lengthOffset - Integer.BYTES);
             }
             int bodyLength = buffer.writerIndex() - LogFormat.HEADER_BYTES;
-            int checksum = Checksums.computeCrc32c(buffer.nioBuffer(LogFormat.HEADER_BYTES, bodyLength));
+            ByteBuffer body = buffer.nioBuffer(LogFormat.HEADER_BYTES, bodyLength);
+            Header header = new Header(
+                    LogFormat.VERSION,
+                    salt,
+                    sequence,
+                    oldestNeededFile,
+                    identityHash,
+                    bodyLength,
+                    Checksums.computeCrc32c(body),
+                    LogFormat.countZeroSectors(body, fileBytes + LogFormat.HEADER_BYTES));
             buffer.writeZero((int) LogFormat.align(bodyLength) - bodyLength);
-            buffer.setBytes(
-                    0,
-                    new Header(LogFormat.VERSION, salt, sequence, oldestNeededFile, identityHash, bodyLength, checksum)
-                            .encode());
+            buffer.setBytes(0, header.encode());
             for (ByteBuffer bytes = buffer.nioBuffer(); bytes.hasRemaining(); ) {
                 output.write(bytes);
             }
             output.sync();
+            endMarker.writeSequence(sequence);
+            fileBytes += buffer.writerIndex();
             return buffer.writerIndex();
         } finally {
             buffer.release();
@@ -61,6 +72,7 @@ final class LogFileWriter {
             String name = LogFormat.toFileName(targetFileNumber);
             file = disk.createLogFile(name);
             fileNumber = targetFileNumber;
+            fileBytes = 0;
             identityHash = LogFormat.hashIdentity(disk.getFileIdentity(name));
         }
         return file;

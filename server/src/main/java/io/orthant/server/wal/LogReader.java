@@ -15,24 +15,30 @@ public final class LogReader {
      * The intact content of a log.
      *
      * @param sequence that of the last batch, or 0 for an empty log
-     * @param isCopy the newest file is not the one that was written, so the directory may be an old copy
      */
-    public record Content(List<ByteBuffer> records, long sequence, long nextFileNumber, boolean isCopy) {
-        public static final Content EMPTY = new Content(List.of(), 0, 1, false);
+    public record Content(List<ByteBuffer> records, long sequence, long nextFileNumber, LogCondition condition) {
+        public static final Content EMPTY = new Content(List.of(), 0, 1, LogCondition.INTACT);
     }
 
     private record Batch(Header header, ByteBuffer body) {}
 
+    /** @param hasInvalidEnd whether a batch follows whose errors no unwritten sector explains */
+    private record FileContent(List<Batch> batches, boolean hasInvalidEnd) {}
+
     private LogReader() {}
 
     public static Content readLog(Disk disk) throws IOException {
-        List<String> names = disk.listFiles(LogFormat.FILE_PREFIX);
+        List<String> names = listFiles(disk);
         if (names.isEmpty()) {
             return Content.EMPTY;
         }
         long nextFileNumber = LogFormat.toFileNumber(names.getLast()) + 1;
+        long markedSequence = EndMarker.readSequence(disk);
+        boolean hasInvalidEnd = false;
         for (String name : names.reversed()) {
-            List<Batch> batches = readBatches(disk, name);
+            FileContent file = readFile(disk, name);
+            hasInvalidEnd |= file.hasInvalidEnd();
+            List<Batch> batches = file.batches();
             if (batches.isEmpty()) {
                 continue;
             }
@@ -42,17 +48,28 @@ public final class LogReader {
                 if (!names.contains(olderName)) {
                     throw new CorruptLogException("log file " + olderName + " is missing");
                 }
-                List<Batch> olderBatches = readBatches(disk, olderName);
+                List<Batch> olderBatches = readFile(disk, olderName).batches();
                 long nextSequence = batches.getFirst().header().sequence();
                 if (olderBatches.isEmpty() || olderBatches.getLast().header().sequence() != nextSequence - 1) {
                     throw new CorruptLogException("log file " + olderName + " lacks batch " + (nextSequence - 1));
                 }
                 batches.addAll(0, olderBatches);
             }
-            boolean isCopy = last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name));
-            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, isCopy);
+            LogCondition condition;
+            // The files of a copy may stem from different moments, so its marker proves nothing.
+            if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
+                condition = LogCondition.COPIED;
+            } else if (last.sequence() < markedSequence) {
+                condition = LogCondition.LOST_END;
+            } else {
+                condition = hasInvalidEnd ? LogCondition.INVALID_END : LogCondition.INTACT;
+            }
+            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition);
         }
-        return new Content(List.of(), 0, nextFileNumber, false);
+        if (hasInvalidEnd || markedSequence > 0) {
+            throw new CorruptLogException("no log file starts with an intact batch");
+        }
+        return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT);
     }
 
     /** Returns the names of the log's files. */
@@ -60,11 +77,18 @@ public final class LogReader {
         return disk.listFiles(LogFormat.FILE_PREFIX);
     }
 
-    private static List<Batch> readBatches(Disk disk, String name) throws IOException {
+    private static FileContent readFile(Disk disk, String name) throws IOException {
         MemorySegment file = disk.mapFile(name);
         List<Batch> batches = new ArrayList<>();
         long offset = 0;
-        for (Header header; (header = LogFormat.readHeader(file, offset)) != null; ) {
+        boolean hasInvalidEnd = false;
+        while (offset + LogFormat.HEADER_BYTES <= file.byteSize()) {
+            Header header = LogFormat.readHeader(file, offset);
+            if (header == null) {
+                hasInvalidEnd =
+                        LogFormat.countZeroSectors(LogFormat.slice(file, offset, LogFormat.HEADER_BYTES), offset) == 0;
+                break;
+            }
             if (header.version() != LogFormat.VERSION) {
                 throw new IOException("log file " + name + " has format version " + header.version()
                         + "; this release reads version " + LogFormat.VERSION);
@@ -75,13 +99,11 @@ public final class LogReader {
             }
             ByteBuffer body = LogFormat.slice(file, bodyOffset, header.bodyLength());
             if (Checksums.computeCrc32c(body) != header.bodyChecksum()) {
+                hasInvalidEnd = LogFormat.countZeroSectors(body, bodyOffset) <= header.zeroSectorCount();
                 break;
             }
             batches.add(new Batch(header, body));
             offset = LogFormat.align(bodyOffset + header.bodyLength());
-        }
-        if (LogFormat.hasFlippedBit(file, offset)) {
-            throw new CorruptLogException("log file " + name + " has a flipped bit in the batch at offset " + offset);
         }
         for (long later = offset + LogFormat.ALIGNMENT; later < file.byteSize(); later += LogFormat.ALIGNMENT) {
             Header header = LogFormat.readHeader(file, later);
@@ -91,7 +113,7 @@ public final class LogReader {
                 throw new CorruptLogException("log file " + name + " is damaged at offset " + offset);
             }
         }
-        return batches;
+        return new FileContent(batches, hasInvalidEnd);
     }
 
     private static List<ByteBuffer> splitRecords(List<Batch> batches) {

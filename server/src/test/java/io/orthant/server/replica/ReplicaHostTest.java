@@ -19,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,17 +27,20 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives replicas directly, without coordinators or placement. */
 class ReplicaHostTest {
     private static final RecordCodec CODEC = new RecordCodec(ReplicaMessages.TYPES);
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final long HEAP_BYTES = 512 << 10;
+    private static final int BATCH_HEADER_BYTES = 56;
     private static final long CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
     private static final Plan PLAN = Plan.compile(ExpressionParser.parse("a"));
 
@@ -157,6 +161,62 @@ class ReplicaHostTest {
         simulation.getNetwork().healLinks();
         startNode("n1");
         awaitCount(0, 21, "n1", "n2", "n3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedLastBatchLosesNoWriteWhileTheLeaderIsDown(boolean keepsMarker) {
+        simulation.runFor(Duration.ofSeconds(3));
+        // Only n1 and n2 get the write, and n3 does not learn the position of n2.
+        simulation.getNetwork().isolateNode("n3");
+        assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
+        stopNode("n1");
+        machines.get("n2").killProcess();
+        editNewestLogFile("n2", ReplicaHostTest::damageEnd);
+        if (!keepsMarker) {
+            machines.get("n2").getDisk().deleteFile("log-end");
+        }
+        simulation.getNetwork().healLinks();
+        startNode("n2");
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
+        assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
+
+        startNode("n1");
+        awaitCount(0, 1, "n1", "n2", "n3");
+    }
+
+    @Test
+    void twoNodesWithTornLogsServeWithoutTheThird() {
+        addUsers(0, 10);
+        List.of("n1", "n2", "n3").forEach(this::stopNode);
+        for (String nodeId : List.of("n2", "n3")) {
+            // Appends a valid header whose body is unwritten.
+            editNewestLogFile(nodeId, content -> {
+                byte[] torn = Arrays.copyOf(content, 2 * content.length);
+                System.arraycopy(content, 0, torn, content.length, BATCH_HEADER_BYTES);
+                return torn;
+            });
+            startNode(nodeId);
+        }
+        assertThat(addUser(0, 10)).isEqualTo(Outcome.DONE);
+        awaitCount(0, 11, "n2", "n3");
+    }
+
+    @Test
+    void onlyReplicaWithADamagedLastBatchWaitsUntilTheLossIsAccepted() {
+        changeMembers(0, "n1");
+        addUsers(0, 10);
+        machines.get("n1").killProcess();
+        editNewestLogFile("n1", ReplicaHostTest::damageEnd);
+        startNode("n1");
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n1").findReplica(0).attest()).isNull();
+
+        acceptsDataLoss = true;
+        restartNode("n1");
+        assertThat(addUser(0, 9)).isEqualTo(Outcome.DONE);
+        awaitCount(0, 10, "n1");
     }
 
     @ParameterizedTest
@@ -348,6 +408,20 @@ class ReplicaHostTest {
     private void stopNode(String nodeId) {
         machines.get(nodeId).cutPower();
         hosts.remove(nodeId);
+    }
+
+    private void editNewestLogFile(String nodeId, UnaryOperator<byte[]> edit) {
+        SimulatedDisk disk = machines.get(nodeId).getDisk();
+        String name = disk.listFiles().stream()
+                .filter(file -> file.startsWith("wal-"))
+                .toList()
+                .getLast();
+        disk.setContent(name, edit.apply(disk.getContent(name)));
+    }
+
+    private static byte[] damageEnd(byte[] content) {
+        Arrays.fill(content, content.length - 16, content.length, (byte) 0x5A);
+        return content;
     }
 
     private void restartNode(String nodeId) {

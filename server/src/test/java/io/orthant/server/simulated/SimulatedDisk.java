@@ -40,9 +40,16 @@ public final class SimulatedDisk {
         byte[] bytes = new byte[0];
         int size;
         int syncedSize;
+        /** The durable content of the first bytes, if they were overwritten since the last sync. */
+        byte @Nullable [] syncedStart;
 
         Inode(long identity) {
             this.identity = identity;
+        }
+
+        void markSynced() {
+            syncedSize = size;
+            syncedStart = null;
         }
 
         Inode copyAs(long newIdentity) {
@@ -53,6 +60,8 @@ public final class SimulatedDisk {
             return copy;
         }
     }
+
+    private static final int SECTOR_BYTES = 512;
 
     private final SplittableRandom random;
     private final TreeMap<String, Inode> files = new TreeMap<>();
@@ -130,10 +139,50 @@ public final class SimulatedDisk {
         syncDirectory();
     }
 
+    public byte[] getContent(String name) {
+        return Arrays.copyOf(files.get(name).bytes, getFileSize(name));
+    }
+
+    /** Replaces the durable content of a file, which keeps its identity. */
+    public void setContent(String name, byte[] content) {
+        Inode inode = files.get(name);
+        inode.bytes = content.clone();
+        inode.size = content.length;
+        inode.markSynced();
+    }
+
     /** Flips one random bit of a nonempty file. Existing mappings keep the old content. */
     public void flipBit(String name) {
         Inode inode = files.get(name);
         inode.bytes[random.nextInt(inode.size)] ^= (byte) (1 << random.nextInt(8));
+    }
+
+    /** Flips 1 to 8 bits in the sector that holds {@code offset}, or fills that sector with random bytes. */
+    public void damageSector(String name, int offset) {
+        Inode inode = files.get(name);
+        int start = offset & -SECTOR_BYTES;
+        int end = Math.min(inode.size, start + SECTOR_BYTES);
+        if (random.nextBoolean()) {
+            for (int count = random.nextInt(1, 9); count > 0; count--) {
+                inode.bytes[random.nextInt(start, end)] ^= (byte) (1 << random.nextInt(8));
+            }
+        } else {
+            for (int index = start; index < end; index++) {
+                inode.bytes[index] = (byte) random.nextInt();
+            }
+        }
+    }
+
+    /** Zeroes the sector that holds {@code offset}, or truncates the file at {@code offset}. */
+    public void eraseSector(String name, int offset) {
+        Inode inode = files.get(name);
+        if (random.nextBoolean()) {
+            int start = offset & -SECTOR_BYTES;
+            Arrays.fill(inode.bytes, start, Math.min(inode.size, start + SECTOR_BYTES), (byte) 0);
+        } else {
+            inode.size = offset;
+            inode.markSynced();
+        }
     }
 
     /** Each unsynced creation or deletion survives or not, independently of the others. */
@@ -153,16 +202,30 @@ public final class SimulatedDisk {
         syncDirectory();
     }
 
-    /** Keeps none or a prefix of the unsynced bytes, sometimes with a zeroed hole, as pages reach a disk in any order. */
+    /**
+     * Keeps none or a prefix of the unsynced bytes, sometimes with a zeroed hole, as pages reach a disk in any order. Half of
+     * the holes end within a sector, as on a disk whose sector writes are not atomic.
+     */
     private void tearTail(Inode inode) {
+        if (inode.syncedStart != null && random.nextBoolean()) {
+            System.arraycopy(inode.syncedStart, 0, inode.bytes, 0, inode.syncedStart.length);
+        }
         if (inode.size > inode.syncedSize) {
-            inode.size = random.nextBoolean() ? inode.syncedSize : random.nextInt(inode.syncedSize, inode.size + 1);
+            // A preallocated file keeps its size.
+            if (random.nextInt(4) > 0) {
+                inode.size = random.nextBoolean() ? inode.syncedSize : random.nextInt(inode.syncedSize, inode.size + 1);
+            }
             if (inode.size > inode.syncedSize && random.nextBoolean()) {
                 int holeStart = random.nextInt(inode.syncedSize, inode.size);
-                Arrays.fill(inode.bytes, holeStart, random.nextInt(holeStart, inode.size) + 1, (byte) 0);
+                int holeEnd = random.nextInt(holeStart, inode.size) + 1;
+                if (random.nextBoolean()) {
+                    holeStart = Math.max(inode.syncedSize, holeStart & -SECTOR_BYTES);
+                    holeEnd = Math.min(inode.size, (holeEnd + SECTOR_BYTES - 1) & -SECTOR_BYTES);
+                }
+                Arrays.fill(inode.bytes, holeStart, holeEnd, (byte) 0);
             }
-            inode.syncedSize = inode.size;
         }
+        inode.markSynced();
     }
 
     private void syncDirectory() {
@@ -171,7 +234,7 @@ public final class SimulatedDisk {
     }
 
     Disk open(BooleanSupplier isProcessAlive, Runnable cutPower) {
-        files.values().forEach(inode -> inode.syncedSize = inode.size);
+        files.values().forEach(Inode::markSynced);
         syncDirectory();
         return new OpenDisk(isProcessAlive, cutPower);
     }
@@ -296,6 +359,15 @@ public final class SimulatedDisk {
             }
 
             @Override
+            public void overwriteStart(ByteBuffer source) throws IOException {
+                beginFileOperation();
+                if (inode.syncedStart == null) {
+                    inode.syncedStart = Arrays.copyOf(inode.bytes, Math.min(inode.size, SECTOR_BYTES));
+                }
+                source.get(inode.bytes, 0, source.remaining());
+            }
+
+            @Override
             public void sync() throws IOException {
                 beginFileOperation();
                 if (failsNextSync) {
@@ -303,7 +375,7 @@ public final class SimulatedDisk {
                     tearTail(inode);
                     throw new InjectedIoException("Input/output error");
                 }
-                inode.syncedSize = inode.size;
+                inode.markSynced();
                 if (!isNameSynced) {
                     isNameSynced = true;
                     syncDirectory();

@@ -13,24 +13,29 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
     public record Item(int number, byte[] padding) {}
 
     private static final RecordCodec CODEC = new RecordCodec(List.of(Item.class));
     private static final int BATCH_BYTES = 168;
+    private static final int SECTOR_BYTES = 512;
+    private static final String FIRST_FILE = LogFormat.toFileName(1);
 
     private final Simulation simulation = new Simulation(1, CODEC);
     private final SimulatedMachine machine = simulation.addMachine("n1");
     private Environment environment = machine.startProcess().getEnvironment();
     private long oldestNeededFile = 1;
+    private byte[] padding = new byte[100];
 
     @Test
     void readsRecordsAcrossFiles() throws IOException {
         writeItems(10, 3 * BATCH_BYTES);
         assertThat(LogReader.listFiles(environment.disk())).hasSize(4);
         assertThat(readNumbers()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
-        assertThat(LogReader.readLog(environment.disk()).isCopy()).isFalse();
+        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
     }
 
     @Test
@@ -48,9 +53,11 @@ class WriteAheadLogTest {
         String name = LogFormat.toFileName(1);
         byte[] content = environment.disk().readFile(name);
         assertThat(content).hasSize(3 * BATCH_BYTES);
+        new EndMarker(environment.disk()).writeSequence(2);
         for (int length = 2 * BATCH_BYTES; length < content.length - LogFormat.ALIGNMENT; length++) {
-            environment.disk().replaceFile(name, Arrays.copyOf(content, length));
+            machine.getDisk().setContent(name, Arrays.copyOf(content, length));
             assertThat(readNumbers()).containsExactly(0, 1);
+            assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
         }
     }
 
@@ -62,30 +69,68 @@ class WriteAheadLogTest {
         for (int offset = 0; offset < BATCH_BYTES - LogFormat.ALIGNMENT; offset++) {
             byte[] damaged = content.clone();
             damaged[offset] ^= 4;
-            environment.disk().replaceFile(name, damaged);
+            machine.getDisk().setContent(name, damaged);
             assertThatThrownBy(this::readNumbers).isInstanceOf(CorruptLogException.class);
         }
     }
 
     @Test
-    void tellsAFlippedBitInTheLastBatchFromAnUnwrittenByte() throws IOException {
-        writeItems(2, Long.MAX_VALUE);
-        String name = LogFormat.toFileName(1);
-        byte[] content = environment.disk().readFile(name);
-        int bodyLength = LogFormat.readHeader(environment.disk().mapFile(name), BATCH_BYTES)
-                .bodyLength();
-        for (int offset = BATCH_BYTES; offset < BATCH_BYTES + LogFormat.HEADER_BYTES + bodyLength; offset++) {
-            for (int bit = 0; bit < Byte.SIZE; bit++) {
-                byte[] damaged = content.clone();
-                damaged[offset] ^= (byte) (1 << bit);
-                environment.disk().replaceFile(name, damaged);
-                if (damaged[offset] == 0) {
-                    assertThat(readNumbers()).containsExactly(0);
-                } else {
-                    assertThatThrownBy(this::readNumbers).isInstanceOf(CorruptLogException.class);
+    void ignoresALastBatchWithAnySubsetOfUnwrittenSectors() throws IOException {
+        byte[] content = writeLargeBatches();
+        int batchStart = content.length / 2;
+        int firstSector = batchStart / SECTOR_BYTES;
+        int sectorCount = Math.ceilDiv(content.length, SECTOR_BYTES) - firstSector;
+        for (int subset = 0; subset < 1 << sectorCount; subset++) {
+            byte[] torn = Arrays.copyOf(content, 2 * content.length);
+            for (int offset = batchStart; offset < content.length; offset++) {
+                if ((subset >> (offset / SECTOR_BYTES - firstSector) & 1) != 0) {
+                    torn[offset] = 0;
                 }
             }
+            machine.getDisk().setContent(FIRST_FILE, torn);
+            assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 9, SECTOR_BYTES})
+    void reportsDamageAnywhereInAnUnmarkedLastBatch(int damagedBytes) throws IOException {
+        byte[] content = writeLargeBatches();
+        for (int start = content.length / 2; start < content.length - LogFormat.ALIGNMENT; start++) {
+            byte[] damaged = content.clone();
+            for (int offset = start; offset < Math.min(content.length, start + damagedBytes); offset++) {
+                damaged[offset] ^= 0x24;
+            }
+            machine.getDisk().setContent(FIRST_FILE, damaged);
+            assertThat(readCondition()).isEqualTo(LogCondition.INVALID_END);
+        }
+    }
+
+    @Test
+    void reportsMarkedBatchesThatAreZeroedTruncatedOrDeleted() throws IOException {
+        writeItems(6, 3 * BATCH_BYTES);
+        String name = LogFormat.toFileName(2);
+        byte[] content = environment.disk().readFile(name);
+        for (int length = 0; length <= 2 * BATCH_BYTES + LogFormat.HEADER_BYTES; length++) {
+            byte[] truncated = Arrays.copyOf(content, length);
+            for (byte[] damaged : List.of(truncated, Arrays.copyOf(truncated, content.length))) {
+                machine.getDisk().setContent(name, damaged);
+                assertThat(readCondition()).isEqualTo(LogCondition.LOST_END);
+            }
+        }
+        environment.disk().deleteFile(name);
+        assertThat(readCondition()).isEqualTo(LogCondition.LOST_END);
+    }
+
+    @Test
+    void ignoresADamagedOrMissingMarker() throws IOException {
+        writeItems(2, Long.MAX_VALUE);
+        byte[] marker = environment.disk().readFile(EndMarker.FILE_NAME);
+        marker[1]++;
+        machine.getDisk().setContent(EndMarker.FILE_NAME, marker);
+        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
+        environment.disk().deleteFile(EndMarker.FILE_NAME);
+        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
     }
 
     @Test
@@ -101,7 +146,7 @@ class WriteAheadLogTest {
         machine.killProcess();
         machine.getDisk().restoreImage(machine.getDisk().copyImage(), false);
         environment = machine.startProcess().getEnvironment();
-        assertThat(LogReader.readLog(environment.disk()).isCopy()).isTrue();
+        assertThat(readCondition()).isEqualTo(LogCondition.COPIED);
     }
 
     private void writeItems(int count, long maxFileBytes) {
@@ -116,11 +161,25 @@ class WriteAheadLogTest {
                     public void prepareBatch() {}
                 });
         for (int number = 0; number < count; number++) {
-            Item item = new Item(number, new byte[100]);
+            Item item = new Item(number, padding);
             CompletableFuture<Boolean> durable = new CompletableFuture<>();
             environment.loop().execute(() -> log.append(item, () -> durable.complete(true)));
             simulation.awaitResult(durable);
         }
+    }
+
+    /** Writes two batches of several sectors, some all zeros, and marks only the first, as after a power loss. */
+    private byte[] writeLargeBatches() throws IOException {
+        padding = new byte[2000];
+        Arrays.fill(padding, (byte) 0x77);
+        Arrays.fill(padding, 500, 1600, (byte) 0);
+        writeItems(2, Long.MAX_VALUE);
+        new EndMarker(environment.disk()).writeSequence(1);
+        return environment.disk().readFile(FIRST_FILE);
+    }
+
+    private LogCondition readCondition() throws IOException {
+        return LogReader.readLog(environment.disk()).condition();
     }
 
     private List<Integer> readNumbers() throws IOException {

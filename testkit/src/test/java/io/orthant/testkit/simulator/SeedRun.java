@@ -154,13 +154,15 @@ final class SeedRun {
         // Lost state does the most harm when its node then forms a majority with one that missed the same writes.
         SimulatedNode laggard = cluster.drawNode(random);
         boolean hasLaggard = laggard != target && random.nextBoolean();
-        if (hasLaggard || !loss.hasLocalEvidence) {
+        boolean cutsPower = random.nextInt(4) == 0;
+        boolean hasLocalEvidence = loss.hasLocalEvidence && !(loss == Loss.ERASED_LOG && cutsPower);
+        if (hasLaggard || !hasLocalEvidence || loss == Loss.ERASED_LOG) {
             runForUpTo(1);
             recoverUnderLoad(faults, workload);
         }
         if (hasLaggard) {
             simulation.getNetwork().isolateNode(laggard.getNodeId());
-            if (!loss.hasLocalEvidence) {
+            if (!hasLocalEvidence) {
                 // Followers do not hear from each other, so until an election a lagging leader is the only witness.
                 simulation.runFor(WITNESS_DELAY);
             }
@@ -169,11 +171,11 @@ final class SeedRun {
         tracePhase(loss + " on " + target + (hasLaggard ? " while " + laggard + " lags" : ""));
         statistics.incrementCounter("loss " + loss);
         // After a power loss, the peers know of the target only what they had made durable.
-        List<SimulatedNode> stoppedNodes = random.nextInt(4) == 0 ? cluster.getNodes() : List.of();
+        List<SimulatedNode> stoppedNodes = cutsPower ? cluster.getNodes() : List.of();
         stoppedNodes.forEach(node -> node.getMachine().cutPower());
         injector.restartWithLoss(loss, random);
         stoppedNodes.forEach(SimulatedNode::start);
-        if (!loss.hasLocalEvidence) {
+        if (!hasLocalEvidence) {
             cluster.waitUntilNoDefect(
                     () -> target.findCore().getReplicas().isStarted() ? null : "node " + target + " does not start",
                     Duration.ofSeconds(30));

@@ -15,8 +15,9 @@ final class StateLossInjector {
         FILE_COPY(true),
         DAMAGED_SEGMENT(true),
         MISSING_SEGMENT(true),
-        /** Damage to the last batch looks like a torn tail. */
-        DAMAGED_LOG(false),
+        DAMAGED_LOG(true),
+        /** A zeroed sector, a truncated file or a missing one. After a power loss it can look like a torn write. */
+        ERASED_LOG(true),
         BLOCK_SNAPSHOT(false);
 
         final boolean hasLocalEvidence;
@@ -42,19 +43,40 @@ final class StateLossInjector {
     void restartWithLoss(Loss loss, RandomGenerator random) {
         SimulatedDisk disk = node.getMachine().getDisk();
         node.getMachine().killProcess();
-        List<String> names = disk.listFiles().stream()
-                .filter(name ->
-                        name.startsWith(loss == Loss.DAMAGED_LOG ? "wal-" : "segment-") && disk.getFileSize(name) > 0)
-                .toList();
-        Optional<String> name =
-                names.stream().skip(random.nextInt(Math.max(1, names.size()))).findFirst();
         switch (loss) {
             case EMPTY_DISK -> disk.deleteAllFiles();
             case FILE_COPY -> disk.restoreImage(oldImage, false);
             case BLOCK_SNAPSHOT -> disk.restoreImage(oldImage, true);
-            case DAMAGED_SEGMENT, DAMAGED_LOG -> name.ifPresent(disk::flipBit);
-            case MISSING_SEGMENT -> name.ifPresent(disk::deleteFile);
+            case DAMAGED_SEGMENT -> drawFile("segment-", false, random).ifPresent(disk::flipBit);
+            case MISSING_SEGMENT -> drawFile("segment-", false, random).ifPresent(disk::deleteFile);
+            case DAMAGED_LOG, ERASED_LOG -> damageLog(loss, random);
         }
         node.start();
+    }
+
+    /** Half of the damage hits the end of the log, where no later batch reveals it. */
+    private void damageLog(Loss loss, RandomGenerator random) {
+        SimulatedDisk disk = node.getMachine().getDisk();
+        boolean isAtEnd = random.nextBoolean();
+        drawFile("wal-", isAtEnd, random).ifPresent(name -> {
+            int offset = isAtEnd ? disk.getFileSize(name) - 1 : random.nextInt(disk.getFileSize(name));
+            if (loss == Loss.DAMAGED_LOG) {
+                disk.damageSector(name, offset);
+            } else if (random.nextInt(4) == 0) {
+                disk.deleteFile(name);
+            } else {
+                disk.eraseSector(name, offset);
+            }
+        });
+    }
+
+    private Optional<String> drawFile(String prefix, boolean isLast, RandomGenerator random) {
+        SimulatedDisk disk = node.getMachine().getDisk();
+        List<String> names = disk.listFiles().stream()
+                .filter(name -> name.startsWith(prefix) && disk.getFileSize(name) > 0)
+                .toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(isLast ? names.getLast() : names.get(random.nextInt(names.size())));
     }
 }

@@ -1,0 +1,53 @@
+package io.orthant.server.wal;
+
+import io.orthant.server.codec.Checksums;
+import io.orthant.server.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file with the sequence of the last fsynced batch (u64) and its CRC-32C (u32). It is not fsynced itself, so after a power
+ * loss it is a lower bound. A log that ends before it has lost durable batches. See journal/shared-log.md.
+ */
+final class EndMarker {
+    static final String FILE_NAME = "log-end";
+
+    private static final int FILE_BYTES = Long.BYTES + Integer.BYTES;
+
+    private final Disk disk;
+    private Disk.@Nullable OutputFile file;
+
+    EndMarker(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Returns 0 if the file is missing or damaged. */
+    static long readSequence(Disk disk) throws IOException {
+        byte[] bytes = disk.readFile(FILE_NAME);
+        if (bytes == null || bytes.length != FILE_BYTES) {
+            return 0;
+        }
+        ByteBuffer content = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        long sequence = content.getLong(0);
+        return content.equals(encodeSequence(sequence)) ? sequence : 0;
+    }
+
+    void writeSequence(long sequence) throws IOException {
+        if (file == null) {
+            file = disk.createFile(FILE_NAME);
+            file.write(encodeSequence(sequence));
+            // The previous file may be ahead of a log that lost batches, so it must not reappear after a power loss.
+            file.sync();
+        } else {
+            file.overwriteStart(encodeSequence(sequence));
+        }
+    }
+
+    private static ByteBuffer encodeSequence(long sequence) {
+        ByteBuffer content = LogFormat.allocate(FILE_BYTES).putLong(sequence);
+        return content.putInt(Checksums.computeCrc32c(content.slice(0, Long.BYTES)))
+                .flip();
+    }
+}
