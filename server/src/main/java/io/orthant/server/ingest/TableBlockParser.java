@@ -39,7 +39,6 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
     private static final String NOT_UTF8 = "is not valid UTF-8; save the file as UTF-8";
-    private static final String REMOVE_OP = "remove";
 
     static final char BYTE_ORDER_MARK = '\uFEFF';
 
@@ -147,14 +146,17 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             readTag(buffer, start, end);
         } else if (column == layout.opColumn()) {
             op = new String(buffer, start, end - start);
-        } else if (column >= layout.columnCount() && rowError == null) {
+        } else if (column >= layout.columnKinds().size() && rowError == null) {
             rowError = "field " + (column + 1) + ", " + TagNames.describe(new String(buffer, start, end - start))
                     + (layout.headerLineCount() == 0
                             ? ", is unexpected: without a header that names user_id, each line holds one ID"
                             : ", has no column in the header; quote values that contain the separator");
-        } else if (layout.opColumn() == TableLayout.ABSENT && rowError == null && isRemove(buffer, start, end)) {
+        } else if (layout.opColumn() == TableLayout.ABSENT
+                && rowError == null
+                && layout.columnKinds().get(column).indicatesRemoval(buffer, start, end)) {
             rowError = "field " + (column + 1) + " is " + TagNames.describe(new String(buffer, start, end - start))
-                    + ", but without an op column the row would add; name that column op, or delete it";
+                    + ", which suggests a removal, but without an op column the row would add; turn that column into"
+                    + " an op column with the values add and remove, or delete it";
         }
     }
 
@@ -168,7 +170,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         Kind kind;
         if (layout.opColumn() == TableLayout.ABSENT || op.equalsIgnoreCase("add")) {
             kind = Kind.ADD;
-        } else if (op.equalsIgnoreCase(REMOVE_OP)) {
+        } else if (op.equalsIgnoreCase("remove")) {
             kind = Kind.REMOVE;
         } else {
             throw new InvalidImportException("op is " + TagNames.describe(op) + "; expected add or remove");
@@ -233,10 +235,6 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                     + " export the IDs again from their source, with the column formatted as text";
         }
         throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
-    }
-
-    private static boolean isRemove(char[] buffer, int start, int end) {
-        return end - start == REMOVE_OP.length() && REMOVE_OP.equalsIgnoreCase(new String(buffer, start, end - start));
     }
 
     private static boolean isPadding(char character) {

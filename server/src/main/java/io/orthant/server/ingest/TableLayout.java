@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * The separator and columns of a table, found from its header.
  *
  * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
- * @param columnCount the columns up to the last one that has a name
+ * @param columnKinds what each column would be if it is ignored, up to the last one that has a name
  * @param isSingleLine whether the input is one line of comma-separated IDs
  */
 record TableLayout(
         char separator,
         int headerLineCount,
-        int columnCount,
+        List<IgnoredColumn> columnKinds,
         int userIdColumn,
         int tagColumn,
         int opColumn,
@@ -73,7 +73,7 @@ record TableLayout(
             }
             boolean isSingleLine =
                     sample.contains(",") && sample.stripTrailing().lines().count() == 1;
-            return new TableLayout(',', 0, 1, 0, ABSENT, ABSENT, isSingleLine);
+            return new TableLayout(',', 0, List.of(IgnoredColumn.OTHER), 0, ABSENT, ABSENT, isSingleLine);
         }
         throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
                 + lines.stream()
@@ -132,7 +132,9 @@ record TableLayout(
                                     + " has no tag column; add one, or name the tag in the request");
         }
         int opColumn = findColumn(names, lineNumber, "op", "operation");
-        return new TableLayout(separator, lineNumber, names.size(), userIdColumn, tagColumn, opColumn, false);
+        List<IgnoredColumn> kinds =
+                names.stream().map(IgnoredColumn::classifyName).toList();
+        return new TableLayout(separator, lineNumber, kinds, userIdColumn, tagColumn, opColumn, false);
     }
 
     private static int findColumn(List<String> names, int lineNumber, String... spellings)

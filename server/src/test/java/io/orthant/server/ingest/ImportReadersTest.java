@@ -71,6 +71,7 @@ class ImportReadersTest {
                 "\uFEFF1\r\n\r\n 2",
                 "Buyers\nID\n1\n\"2\"\n",
                 "user_id,op,event\n1,add,remove\n2,add,view\n",
+                "user_id,grade,airport,action,deleted\n1,D,DEL,click,0\n2,-,,view,NULL\n",
                 "name;user_id\nx;1\ny;2\n"
             })
     void readsIdLists(String text) throws IOException {
@@ -90,6 +91,12 @@ class ImportReadersTest {
                 Arguments.of("user_id,tag,op\n1,a,delete\n", null, "line 2: op is \"delete\""),
                 Arguments.of("user_id,tag,Action\n1,a,add\n1,a,remove\n", null, "line 3: field 3 is \"remove\""),
                 Arguments.of("change,user_id\nREMOVE,1\n", "a", "line 2: field 1 is \"REMOVE\""),
+                Arguments.of("user_id,tag,x\n1,a,view\n1,a, Delete \n", null, "line 3: field 3 is \"Delete\""),
+                Arguments.of("user_id,status\n1,removed\n", "a", "line 2: field 2 is \"removed\""),
+                Arguments.of("user_id,Change type\n1,I\n2,D\n", "a", "line 3: field 2 is \"D\""),
+                Arguments.of("user_id,action\n1,+\n2,-\n", "a", "line 3: field 2 is \"-\""),
+                Arguments.of("user_id,is_deleted\n1,FALSE\n2,TRUE\n", "a", "line 3: field 2 is \"TRUE\""),
+                Arguments.of("user_id,removed_at\n1,\n2,2027-01-05\n", "a", "line 3: field 2 is \"2027-01-05\""),
                 // The sample of 32 KiB ends inside the name of the op column.
                 Arguments.of(
                         "user_id,tag," + "x".repeat((32 << 10) - 14) + ",op\n1,a,,remove\n",
