@@ -121,6 +121,18 @@ Three nodes of 72e5d4c loaded tags with 1,100 and 1,270 members per chunk, which
 bitsets. After a restart on 6c89205, five counts were unchanged, also after another split. Of 64 variants of a CSV file and an ID
 list, none was misread.
 
+## Recognizing a repeated import
+
+The Java client recognized a repetition by its first 64 KiB, and the Python client by its path. Another import with the same
+start or path took the failed one's producer and returned it to the pool, so the real repetition could fence nothing. No batch was
+dropped as a duplicate, since each call has a new sequence.
+
+| Option | Outcome |
+|---|---|
+| Hash the whole body | A stream would have to be spooled first, and a file with one corrected row would fence nothing. Not built |
+| One producer per tag | Serializes all CSV imports and bundles, which have no tag. Not built |
+| Run imports with the same start one at a time, and keep their producer after a failure | Chosen. Confusing two imports now costs only parallelism. A failure reserves a producer until 1,024 later ones displace it |
+
 ## Known limits
 
 - **A node that is restored from a block snapshot can lose acknowledged writes** if no node that heard from it since is reachable.
@@ -129,8 +141,6 @@ list, none was misread.
   new file format and a second pass over every byte of a count. Watching modification times would find only another program's
   writes, not a disk's errors. Neither was built or measured.
 - A node that was unreachable at the start of a restore serves for up to two seconds after its return.
-- The Java client recognizes the repetition of an import by its first 64 KiB. Another import with the same start can take the
-  failed one's producer, and the repetition then fences nothing.
 - If the first three hosts of `deploy/cluster` all lose their disks, its `start` can begin to found a second cluster on them.
   That cluster never becomes ready while other hosts are listed, but their data directories must then be emptied again.
 - On a file system without birth times the JDK reports the modification time instead, so each restart looks like a copy.

@@ -9,17 +9,18 @@ import os
 import shutil
 import ssl
 import tempfile
-import uuid
 import warnings
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import asdict
 from pathlib import Path
 from typing import IO, Any, Literal, SupportsIndex
 from urllib.parse import urlencode
 
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
+from ._producers import get_producer_pool
 from .errors import UnverifiedTagsWarning
 from .expression import Expression
 from .results import Breakdown, Overlap, Update, UserPage
@@ -33,15 +34,6 @@ _WRITE_ATTEMPT_SECONDS = 5.0
 _EXPORT_WINDOW_PARTS = 4
 # The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
-
-# The process ID, producer ID and next sequence of each producer without a request in flight. All clients share them,
-# because a range remembers a limited number of producers.
-_idle_producers: deque[tuple[int, str, int]] = deque()
-
-# The producer ID and next sequence with which the repetition of a failed import fences the failed attempt.
-_failed_imports: OrderedDict[object, tuple[str, int]] = OrderedDict()
-# Failures that are never repeated must not accumulate.
-_MAX_FAILED_IMPORT_COUNT = 1024
 
 
 class Client:
@@ -249,19 +241,9 @@ class Client:
         if replace:
             parameters["mode"] = "replace"
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
-        identity = (os.getpid(), Path(path).resolve(), tag, replace)
-        failed_producer = _failed_imports.pop(identity, None)
-        producer_id, sequence = failed_producer or _acquire_producer()
-        target = f"/v1/import?{urlencode({**parameters, 'producer_id': producer_id, 'sequence': sequence})}"
-        try:
-            response = self._send(Request(Kind.COMMAND, target, Path(path), timeout))
-        except BaseException:
-            _failed_imports[identity] = (producer_id, sequence + 1)
-            if len(_failed_imports) > _MAX_FAILED_IMPORT_COUNT:
-                _failed_imports.popitem(last=False)
-            raise
-        _idle_producers.append((os.getpid(), producer_id, sequence + 1))
-        return int(response["update_count"])
+        with get_producer_pool().lend_import_producer(Path(path), tag, replace) as producer:
+            target = f"/v1/import?{urlencode({**parameters, **asdict(producer)})}"
+            return int(self._send(Request(Kind.COMMAND, target, Path(path), timeout))["update_count"])
 
     def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""
@@ -311,28 +293,13 @@ class Client:
         return response
 
     def _write(self, path: str, kind: Kind, **fields: Any) -> Any:
-        producer_id, sequence = _acquire_producer()
-        try:
-            attempt_timeout = min(self._write_timeout, _WRITE_ATTEMPT_SECONDS)
-            body = _encode_body(attempt_timeout, producer_id=producer_id, sequence=sequence, **fields)
+        with get_producer_pool().lend_producer() as producer:
+            body = _encode_body(min(self._write_timeout, _WRITE_ATTEMPT_SECONDS), **asdict(producer), **fields)
             return self._send(Request(kind, path, body, self._write_timeout))
-        finally:
-            _idle_producers.append((os.getpid(), producer_id, sequence + 1))
 
     def _send(self, request: Request) -> Any:
         with self._dispatcher.send(request) as body:
             return json.load(body)
-
-
-def _acquire_producer() -> tuple[str, int]:
-    try:
-        process_id, producer_id, sequence = _idle_producers.pop()
-        # Forked processes that shared a producer ID would have their updates discarded as duplicates.
-        if process_id == os.getpid():
-            return producer_id, sequence
-    except IndexError:
-        pass
-    return str(uuid.uuid4()), 1
 
 
 def _encode_options(from_id: int, to_id: int | None, allow_unknown_tags: bool) -> dict[str, Any]:

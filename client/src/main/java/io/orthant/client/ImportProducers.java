@@ -2,21 +2,26 @@ package io.orthant.client;
 
 import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportFormat;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lends producer IDs to imports. The repetition of a failed import gets that import's producer and a higher sequence, so once
  * it has succeeded, no delayed part of the failed one can apply and undo a later write.
+ *
+ * <p>Different imports can share an identity, so a success does not show that the failed one was repeated. Hence the imports of
+ * one identity run one at a time, and after a failure they all keep its producer.
  */
 final class ImportProducers {
     /** A stream can be recognized only by what is read before it is sent. */
     static final int IDENTIFYING_BYTES = 64 << 10;
 
-    /** Failures that are never repeated must not accumulate; a loader has far fewer imports in flight. */
+    /** Failures must not accumulate; a loader has far fewer imports in flight. */
     private static final int MAX_FAILURE_COUNT = 1024;
 
     /** What a repetition has in common with the original. */
@@ -28,30 +33,48 @@ final class ImportProducers {
         }
     }
 
-    private record Failure(Identity identity, Lease producer) {}
+    /**
+     * An import's exclusive use of its identity and of a producer.
+     *
+     * @param followsFailure whether an earlier import of this identity has failed
+     * @param release completes when the next import of this identity may start
+     */
+    record Permit(Identity identity, Lease producer, boolean followsFailure, CompletableFuture<Boolean> release) {}
 
     private final ProducerIdPool pool = new ProducerIdPool();
-    private final Deque<Failure> failures = new ArrayDeque<>();
+    private final Map<Identity, CompletableFuture<Boolean>> lastReleases = new HashMap<>();
 
-    synchronized Lease acquireProducer(Identity identity) {
-        for (Iterator<Failure> iterator = failures.iterator(); iterator.hasNext(); ) {
-            Failure failure = iterator.next();
-            if (failure.identity.equals(identity)) {
-                iterator.remove();
-                return new Lease(failure.producer.producerId(), failure.producer.sequence() + 1);
-            }
-        }
-        return pool.acquire();
+    /** The next lease of each identity that has failed, least recently used first. */
+    private final Map<Identity, Lease> reservedLeases = new LinkedHashMap<>();
+
+    /** Completes once all earlier imports of {@code identity} have released their permits. */
+    synchronized CompletableFuture<Permit> acquirePermit(Identity identity) {
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        CompletableFuture<Boolean> previous = lastReleases.put(identity, release);
+        // On the releasing thread, a long queue of imports that fail at once would overflow the stack.
+        return previous == null
+                ? CompletableFuture.completedFuture(createPermit(identity, release))
+                : previous.thenApplyAsync(isReleased -> createPermit(identity, release));
     }
 
-    synchronized void releaseProducer(Identity identity, Lease producer, boolean hasSucceeded) {
-        if (hasSucceeded) {
-            pool.release(producer);
-            return;
+    synchronized void releasePermit(Permit permit, boolean hasSucceeded) {
+        if (hasSucceeded && !permit.followsFailure) {
+            pool.release(permit.producer);
+        } else {
+            reservedLeases.put(
+                    permit.identity, new Lease(permit.producer.producerId(), permit.producer.sequence() + 1));
         }
-        failures.add(new Failure(identity, producer));
-        if (failures.size() > MAX_FAILURE_COUNT) {
-            pool.release(failures.remove().producer);
+        if (reservedLeases.size() > MAX_FAILURE_COUNT) {
+            Iterator<Lease> oldest = reservedLeases.values().iterator();
+            pool.release(oldest.next());
+            oldest.remove();
         }
+        lastReleases.remove(permit.identity, permit.release);
+        permit.release.complete(true);
+    }
+
+    private synchronized Permit createPermit(Identity identity, CompletableFuture<Boolean> release) {
+        Lease reserved = reservedLeases.remove(identity);
+        return new Permit(identity, reserved != null ? reserved : pool.acquire(), reserved != null, release);
     }
 }

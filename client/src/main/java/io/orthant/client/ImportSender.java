@@ -1,15 +1,18 @@
 package io.orthant.client;
 
 import io.orthant.client.ImportProducers.Identity;
+import io.orthant.client.ImportProducers.Permit;
 import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportFormat;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends imports, spread over all known nodes. */
@@ -27,17 +30,9 @@ final class ImportSender {
     }
 
     CompletableFuture<Long> importBytes(ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
-        Identity identity = Identity.of(format, tag, replace, body);
-        Lease producer = producers.acquireProducer(identity);
-        Request request = new Request(
-                createTarget(identity, producer),
-                Request.BINARY,
-                body,
-                timeout.multipliedBy(STALL_TIMEOUT_FACTOR),
-                RequestKind.COMMAND);
-        return dispatcher
-                .send(request, List.of(dispatcher.getEndpoints().chooseAny()))
-                .whenComplete((response, failure) -> producers.releaseProducer(identity, producer, failure == null))
+        CompletableFuture<Permit> permit = producers.acquirePermit(Identity.of(format, tag, replace, body));
+        return permit.thenCompose(acquired -> sendBytes(createTarget(acquired), body))
+                .whenComplete((response, failure) -> producers.releasePermit(permit.join(), failure == null))
                 .thenApply(Bodies::parseUpdateCount);
     }
 
@@ -46,15 +41,34 @@ final class ImportSender {
         content.mark(ImportProducers.IDENTIFYING_BYTES);
         Identity identity = Identity.of(format, tag, replace, content.readNBytes(ImportProducers.IDENTIFYING_BYTES));
         content.reset();
-        Lease producer = producers.acquireProducer(identity);
+        Permit permit = awaitPermit(identity);
         boolean hasSucceeded = false;
         try {
-            long pairCount = uploadStream(createTarget(identity, producer), content);
+            long pairCount = uploadStream(createTarget(permit), content);
             hasSucceeded = true;
             return pairCount;
         } finally {
-            producers.releaseProducer(identity, producer, hasSucceeded);
+            producers.releasePermit(permit, hasSucceeded);
         }
+    }
+
+    private Permit awaitPermit(Identity identity) throws InterruptedIOException {
+        CompletableFuture<Permit> permit = producers.acquirePermit(identity);
+        try {
+            return permit.get();
+        } catch (InterruptedException e) {
+            permit.thenAccept(unused -> producers.releasePermit(unused, true));
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for an import with the same start");
+        } catch (ExecutionException e) {
+            throw OrthantException.from(e);
+        }
+    }
+
+    private CompletableFuture<byte[]> sendBytes(String target, byte[] body) {
+        Request request = new Request(
+                target, Request.BINARY, body, timeout.multipliedBy(STALL_TIMEOUT_FACTOR), RequestKind.COMMAND);
+        return dispatcher.send(request, List.of(dispatcher.getEndpoints().chooseAny()));
     }
 
     private long uploadStream(String target, InputStream body) throws IOException {
@@ -83,7 +97,9 @@ final class ImportSender {
         }
     }
 
-    private String createTarget(Identity identity, Lease producer) {
+    private String createTarget(Permit permit) {
+        Identity identity = permit.identity();
+        Lease producer = permit.producer();
         return Bodies.encodeTarget(
                 "/v1/import",
                 "format",

@@ -249,6 +249,25 @@ class OrthantClientTest {
     }
 
     @Test
+    void importsWithTheSameStartDoNotTakeTheProducerOfAFailedOne() throws IOException {
+        StubNode node = startNode(null);
+        node.handler = (exchange, body) -> (node.bodies.size() % 2 == 1 ? DISCONNECT : UPDATED).handle(exchange, body);
+        OrthantClient client = connect(node);
+        String start = "1\n".repeat(ImportProducers.IDENTIFYING_BYTES);
+        byte[] original = (start + "2").getBytes(StandardCharsets.UTF_8);
+
+        CompletableFuture<Long> failed = client.importDataAsync(ImportFormat.IDS, "a", false, original);
+        client.importData(ImportFormat.IDS, "a", false, (start + "3").getBytes(StandardCharsets.UTF_8));
+        // An unrelated failure would keep the producer if the success had returned it to the pool.
+        catchFailure(() -> client.importData(ImportFormat.IDS, "b", false, new byte[] {'4'}));
+        client.importData(ImportFormat.IDS, "a", false, new ByteArrayInputStream(original));
+
+        assertThat(failed).isCompletedExceptionally();
+        assertThat(node.queries.get(1)).isEqualTo(node.queries.get(0).replace("sequence=1", "sequence=2"));
+        assertThat(node.queries.get(3)).isEqualTo(node.queries.get(0).replace("sequence=1", "sequence=3"));
+    }
+
+    @Test
     void repeatsASaveWithTheSameSequence() throws IOException {
         StubNode node = startNode(null);
         node.handler = (exchange, body) -> (node.bodies.size() == 1 ? DISCONNECT : COUNT).handle(exchange, body);
