@@ -723,7 +723,7 @@ components:
     OptionalId:
       oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
     Tag:
-      description: 1 to 256 UTF-8 bytes after NFC normalization, with no control character and no space at either end.
+      description: 1 to 256 UTF-8 bytes after NFC normalization, with no control character and no space at either end. A no-break space is read as a space.
       type: string
     Expression:
       type: string

@@ -31,7 +31,8 @@ export function connectSaveButton(getExpression, handleSave) {
   const dialog = new FormDialog("save-dialog", async (signal) => {
     const tag = input.value.trim().normalize("NFC");
     const [existing] = (await listTags({ prefix: tag }, 1, signal)).tags;
-    if (existing?.tag === tag && !isReplacementConfirmed) {
+    // The node matches the prefix in its normal form, which has plain spaces for no-break spaces.
+    if (existing?.tag.length === tag.length && !isReplacementConfirmed) {
       setConfirmed(true);
       dialog.showMessage(`This tag exists, with ${formatCount(existing.count)} users. Replace them?`, true);
       return false;

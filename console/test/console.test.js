@@ -203,6 +203,16 @@ test("saves an audience, asks before replacing a tag, and follows updates", asyn
   await waitForCount(page, selectUsers("sports").length);
 });
 
+test("asks before replacing a tag whose name is typed with a no-break space", async () => {
+  runOrthant(["save", "spring sale", "sports"]);
+  const page = await openPage("#expression=churned");
+  await page.locator("#save").click();
+  await page.getByLabel("Tag name").fill("spring\u00a0sale");
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Replace" }).waitFor();
+  assert.equal(runOrthant(["count", '"spring sale"']), String(selectUsers("sports").length));
+});
+
 test("applies a save once if its response is lost", async () => {
   runOrthant(["save", "toggled", "sports"]);
   const page = await openPage("#expression=NOT toggled");

@@ -1,5 +1,6 @@
 package io.orthant.cli.importing;
 
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.BundleWriter;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
@@ -94,10 +95,14 @@ public final class BulkImport {
         if (found.isEmpty()) {
             throw new IllegalArgumentException("found no files to import");
         }
+        if (!settings.replaces()) {
+            return;
+        }
         Map<String, Source> sourcesByTag = new HashMap<>();
         for (Source source : found) {
-            Source other = sourcesByTag.put(Objects.requireNonNullElse(settings.tag(), source.getStem()), source);
-            if (other != null && settings.replaces()) {
+            String tag = TagNames.normalizePrefix(Objects.requireNonNullElse(settings.tag(), source.getStem()));
+            Source other = sourcesByTag.put(tag, source);
+            if (other != null) {
                 throw new IllegalArgumentException("--replace needs one file per tag, but " + other.location() + " and "
                         + source.location() + " have the same tag");
             }

@@ -94,6 +94,33 @@ class DataCommandsTest {
     }
 
     @Test
+    void readsANoBreakSpaceAsASpaceInEveryCommand() throws IOException {
+        cluster.getClient().update(List.of(Update.add("New\u00A0York", 1)));
+        String output = shell.runScript("""
+                printf 'user_id,tag\\n2,New\u202FYork\\n' | "$ORTHANT" import - >&2
+                echo 3 | "$ORTHANT" import - --tag 'New\u2007York' >&2
+                "$ORTHANT" save 'New\u00A0Jersey' '"New\u00A0York"' >&2
+                "$ORTHANT" tags --prefix 'New\u00A0'
+                "$ORTHANT" drop 'New\u202FYork' >&2
+                "$ORTHANT" breakdown 'ANY("New\u00A0"*)' --prefix 'New\u00A0'
+                """);
+
+        assertThat(output).isEqualTo("tag,count\nNew Jersey,3\nNew York,3\ntag,count\nNew Jersey,3\n");
+    }
+
+    @Test
+    void refusesToReplaceOneTagFromTwoSpellingsOfItsName() throws IOException {
+        String output = shell.runScript("""
+                mkdir spellings
+                echo 1 > 'spellings/a b.txt'
+                echo 2 > 'spellings/a\u00A0b.txt'
+                ! "$ORTHANT" import spellings --tag-prefix spelled: --replace 2>&1
+                """);
+
+        assertThat(output).contains("have the same tag");
+    }
+
+    @Test
     void appliesFilesWithRemovalsInOrder() throws IOException {
         String output = shell.runScript("""
                 seq 1000000 1500000 > day1.txt
