@@ -3,11 +3,9 @@ package io.orthant.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +14,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -45,23 +42,12 @@ final class NodeProcesses {
             List<String> jvmOptions,
             List<String> serverArguments)
             throws IOException {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add(MARKER + dataDirectory);
-        String heapSize = heap != null ? heap : computeDefaultHeap(nodeCount);
-        boolean isSmallHeap = heapSize.matches("[0-9]{1,3}[mM]");
-        try (InputStream options =
-                Objects.requireNonNull(NodeProcesses.class.getResourceAsStream("/server-jvm.options"))) {
-            new String(options.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .map(line -> isSmallHeap ? line.replaceFirst("^small-heap ", "") : line)
-                    .filter(line -> line.startsWith("-"))
-                    .forEach(command::add);
-        }
-        command.add("-Xmx" + heapSize);
-        if (heap != null) {
-            command.add("-Xms" + heap);
-        }
+        List<String> heapOptions =
+                heap != null ? List.of("-Xmx" + heap, "-Xms" + heap) : List.of("-Xmx" + computeDefaultHeap(nodeCount));
+        List<String> command = new ArrayList<>(List.of(ServerJvmOptions.JAVA_PROGRAM, MARKER + dataDirectory));
+        command.addAll(ServerJvmOptions.selectOptions(
+                Stream.concat(heapOptions.stream(), jvmOptions.stream()).toList()));
+        command.addAll(heapOptions);
         if (System.getProperty("os.name").equals("Linux")) {
             // Counts and updates read the heap deltas at random addresses. Other systems reject this option.
             command.add("-XX:+UseTransparentHugePages");

@@ -1,0 +1,60 @@
+package io.orthant.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Selects the lines of {@code server-jvm.options} for a node. {@code bin/orthant} runs it as a program. */
+public final class ServerJvmOptions {
+    static final String JAVA_PROGRAM =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+    private static final String SMALL_HEAP_PREFIX = "small-heap ";
+    private static final long MIN_LARGE_HEAP_BYTES = 1L << 30;
+
+    /** Other options, such as an agent or a log file, must not take effect twice. */
+    private static final Pattern HEAP_OPTION =
+            Pattern.compile("-Xm[xs].*|-XX:(Max|Min|Initial)(HeapSize|RAM\\w*)=.*|-XX:[+-]UseContainerSupport");
+
+    private static final Pattern OTHER_COLLECTOR = Pattern.compile("-XX:\\+Use(?!G1)\\w+GC");
+    private static final Pattern MAX_HEAP_FLAG = Pattern.compile(" MaxHeapSize +:?= (\\d+)");
+
+    private ServerJvmOptions() {}
+
+    /** Prints, one per line, the options that precede {@code userOptions}. */
+    public static void main(String[] userOptions) throws IOException {
+        selectOptions(List.of(userOptions)).forEach(System.out::println);
+    }
+
+    /** Returns the options that precede {@code userOptions}. */
+    static List<String> selectOptions(List<String> userOptions) throws IOException {
+        boolean usesG1 = userOptions.stream().noneMatch(OTHER_COLLECTOR.asMatchPredicate()) && isSmallHeap(userOptions);
+        try (InputStream file =
+                Objects.requireNonNull(ServerJvmOptions.class.getResourceAsStream("/server-jvm.options"))) {
+            return new String(file.readAllBytes(), UTF_8)
+                    .lines()
+                    .map(line -> usesG1 ? line.replaceFirst("^" + SMALL_HEAP_PREFIX, "") : line)
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        }
+    }
+
+    /** Asks a JVM, which knows the units, the precedence and the default. The node itself reports an invalid option. */
+    private static boolean isSmallHeap(List<String> userOptions) throws IOException {
+        List<String> command = new ArrayList<>(List.of(JAVA_PROGRAM));
+        userOptions.stream().filter(HEAP_OPTION.asMatchPredicate()).forEach(command::add);
+        command.addAll(List.of("-XX:+PrintFlagsFinal", "-version"));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        try (InputStream output = process.getInputStream()) {
+            Matcher flag = MAX_HEAP_FLAG.matcher(new String(output.readAllBytes(), UTF_8));
+            return flag.find() && Long.parseLong(flag.group(1)) < MIN_LARGE_HEAP_BYTES;
+        }
+    }
+}
