@@ -1,6 +1,7 @@
 """A TCP proxy in front of each node's peer port, which can stall the bytes from one node to another."""
 
 import contextlib
+import shutil
 import socket
 import subprocess
 import threading
@@ -10,6 +11,8 @@ from collections.abc import Callable
 
 class Network:
     def __init__(self, get_process_ids: Callable[[], dict[str, int]]) -> None:
+        if shutil.which("ss") is None:
+            raise SystemExit("the proxies need the program ss on the PATH; install iproute2")
         self.get_process_ids = get_process_ids
         # Pairs of sender and receiver.
         self.cuts: set[tuple[str, str]] = set()
@@ -30,7 +33,11 @@ class Network:
         """Returns the node whose process owns the other end of the connection."""
         # Reading /proc here takes the GIL per file, and can outlast a node's handshake, whose retries then pile up.
         ports = f"sport = :{client.getpeername()[1]} and dport = :{client.getsockname()[1]}"
-        owners = subprocess.check_output(["ss", "--tcp", "--numeric", "--processes", ports], text=True)
+        try:
+            owners = subprocess.check_output(["ss", "--tcp", "--numeric", "--processes", ports], text=True)
+        except OSError as error:
+            # The caller takes an OSError for a closed connection.
+            raise RuntimeError(f"cannot run ss: {error}") from error
         for node_id, process_id in self.get_process_ids().items():
             if f"pid={process_id}," in owners:
                 return node_id
