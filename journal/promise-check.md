@@ -90,8 +90,8 @@ had started the run ended. A stopped process cannot exit by itself. The checker 
 A third false alarm: the first run at 9a000f4 did not reach three in-sync replicas within 90 s of a partition. A second run stalled
 after a partition too, and 50 s later 15 to 17 threads of the checker were still reading `/proc/net/tcp`. Its proxy looked up the
 owner of each new connection there, under the GIL, while a node gives up a silent connection after 3.5 s and opens another. The
-lookup now runs in `ss`. No check, limit or timing changed. The run below then recovered from both of its partitions. Nodes still
-cannot connect over a link on which every handshake takes over 3.5 s.
+lookup now runs in `ss`. No check, limit or timing changed. The run below then recovered from both of its partitions. A TLS handshake
+now gets 30 s, since nodes could not connect at all where every handshake took over 3.5 s.
 
 | Commit | Where | Seconds | Faults | Checks | Violations |
 |---|---|---|---|---|---|

@@ -27,6 +27,9 @@ final class Connection extends ByteToMessageDecoder {
     /** Outlasts a pause of 2 s, which should not lose queued messages, and ends before TCP's backoff grows long. */
     private static final int SILENCE_TIMEOUT_TICKS = 14;
 
+    /** A slow machine with a cold JVM takes many seconds for the handshakes of all its peers, and a retry repeats the work. */
+    private static final int TLS_HANDSHAKE_TIMEOUT_TICKS = 120;
+
     /** Two minutes: keeps the connections of an occasional coordinator open, yet lets unused ones go. */
     private static final int IDLE_TIMEOUT_TICKS = 480;
 
@@ -158,7 +161,12 @@ final class Connection extends ByteToMessageDecoder {
 
     void handleTick() {
         ageTicks++;
-        if (isAwaitingReply && ++silentTicks >= SILENCE_TIMEOUT_TICKS) {
+        boolean isInTlsHandshake = !isEstablished
+                && channel != null
+                && channel.isActive()
+                && transport.getOptions().clientSslContext() != null;
+        if (isAwaitingReply
+                && ++silentTicks >= (isInTlsHandshake ? TLS_HANDSHAKE_TIMEOUT_TICKS : SILENCE_TIMEOUT_TICKS)) {
             if (channel != null && channel.isActive()) {
                 // Resets the connection; the kernel would otherwise retransmit its buffer for minutes.
                 channel.config().setOption(ChannelOption.SO_LINGER, 0);

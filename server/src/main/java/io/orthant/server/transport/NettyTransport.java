@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.orthant.server.runtime.NettyEventLoop;
 import io.orthant.server.runtime.Sockets;
 import java.io.IOException;
@@ -323,7 +324,10 @@ public final class NettyTransport implements Transport {
         channel.config().setAllocator(ALLOCATOR).setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 8192, MAX_READ_BYTES));
         if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(ALLOCATOR));
+            SslHandler tls = sslContext.newHandler(ALLOCATOR);
+            // Connection times the handshake.
+            tls.setHandshakeTimeoutMillis(0);
+            channel.pipeline().addLast(tls);
         }
         channel.pipeline().addLast(connection);
         connection.attachChannel(channel);

@@ -188,6 +188,22 @@ class NettyTransportTest {
     }
 
     @Test
+    void completesATlsHandshakeThatOutlastsTheSilenceTimeout(@TempDir Path directory) throws Exception {
+        SecurityOptions security = createCertificates(directory.resolve("security"));
+        Endpoint sender = new Endpoint("n1", 7, findFreePort(), 1, security);
+        Endpoint receiver = new Endpoint("n2", 7, findFreePort(), 1, security);
+        CompletableFuture<String> resumption = new CompletableFuture<>();
+        receiver.loop.execute(resumption::join);
+        try {
+            sender.sendFirstMessage(receiver, createData(1));
+            assertThat(sender.disconnects.poll(4500, TimeUnit.MILLISECONDS)).isNull();
+        } finally {
+            resumption.complete("resume");
+        }
+        assertThat(receiver.takeData().number()).isEqualTo(1);
+    }
+
+    @Test
     void reconnectsAfterThePeerRestarts() throws Exception {
         Endpoint sender = new Endpoint("n1", 7);
         Endpoint receiver = new Endpoint("n2", 7);
