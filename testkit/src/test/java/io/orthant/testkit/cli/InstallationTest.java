@@ -33,6 +33,11 @@ class InstallationTest {
         assertThat(directory.resolve("my programs/completion/orthant.bash"))
                 .content()
                 .contains("breakdown");
+        String serverFlags = shell.runScript("""
+                echo -XX:+PrintCommandLineFlags >> 'my programs/lib/server-jvm.options'
+                ORTHANT_SERVER_JAVA_OPTS=-Xmx524288k "$ORTHANT" server --help
+                """);
+        assertThat(serverFlags).contains("-XX:+UseG1GC");
         assertMainJob(shell);
     }
 
