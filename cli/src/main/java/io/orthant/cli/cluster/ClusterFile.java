@@ -1,6 +1,7 @@
 package io.orthant.cli.cluster;
 
 import io.orthant.client.api.Json;
+import io.orthant.server.runtime.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ record ClusterFile(
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, getPath(directory), StandardCopyOption.ATOMIC_MOVE);
+        PrivateFiles.syncPath(directory);
     }
 
     ClusterFile withNodes(List<LocalNode> newNodes) {

@@ -144,5 +144,6 @@ public final class SecurityDirectory {
             channel.force(true);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        PrivateFiles.syncPath(file.resolveSibling("."));
     }
 }
