@@ -5,7 +5,6 @@ import io.orthant.client.ClientBuilder;
 import io.orthant.client.OrthantClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +78,7 @@ public final class ConnectionOptions {
 
     private @Nullable String readToken() {
         try {
-            String token = tokenFile == null ? System.getenv("ORTHANT_TOKEN") : Files.readString(tokenFile);
+            String token = tokenFile == null ? System.getenv("ORTHANT_TOKEN") : TextFiles.readText(tokenFile);
             return token == null || token.isBlank() ? null : token.strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,8 +2,10 @@ package io.orthant.cli.command;
 
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.OrthantClient;
-import java.io.BufferedReader;
+import io.orthant.server.ingest.InvalidImportException;
+import io.orthant.server.ingest.TableImportReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,7 +28,10 @@ public final class DeleteUsersCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ID")
     private List<String> arguments = new ArrayList<>();
 
-    @Option(names = "--file", paramLabel = "FILE", description = "A UTF-8 file with one ID per line.")
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "A UTF-8 file with one ID per line, or a table with a user_id column.")
     private @Nullable Path file;
 
     @Mixin
@@ -39,7 +44,7 @@ public final class DeleteUsersCommand implements Callable<Integer> {
         }
         // A deletion cannot be undone, so all input is validated before the first request.
         LongStream.Builder parsed = LongStream.builder();
-        arguments.forEach(argument -> parsed.add(parseUserId(argument, "argument")));
+        arguments.forEach(argument -> parsed.add(parseUserId(argument)));
         if (file != null) {
             readUserIds(file, parsed);
         }
@@ -55,19 +60,15 @@ public final class DeleteUsersCommand implements Callable<Integer> {
     }
 
     private static void readUserIds(Path file, LongConsumer userIds) throws IOException {
-        try (BufferedReader reader = Files.newBufferedReader(file)) {
-            long lineNumber = 1;
-            for (String line = reader.readLine(); line != null; line = reader.readLine(), lineNumber++) {
-                String text = line.replace("\uFEFF", "").strip();
-                if (!text.isEmpty()) {
-                    userIds.accept(parseUserId(text, file + " line " + lineNumber));
-                }
-            }
+        try (InputStream input = Files.newInputStream(file)) {
+            TableImportReader.readUserIds(input, userIds);
+        } catch (InvalidImportException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
     }
 
-    private static long parseUserId(String text, String location) {
-        String problem = location + ": " + TagNames.describe(text) + " is not a user ID from 0 to 2^63 - 1";
+    private static long parseUserId(String text) {
+        String problem = "argument " + TagNames.describe(text) + " is not a user ID from 0 to 2^63 - 1";
         try {
             long userId = Long.parseLong(text);
             if (userId < 0) {

@@ -4,8 +4,7 @@ import io.orthant.cli.kafka.KafkaIngest;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ClusterResponse;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
@@ -60,9 +59,7 @@ public final class IngestCommand {
             System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
             Properties properties = new Properties();
             if (consumerConfigFile != null) {
-                try (Reader reader = Files.newBufferedReader(consumerConfigFile)) {
-                    properties.load(reader);
-                }
+                properties.load(new StringReader(TextFiles.readText(consumerConfigFile)));
             }
             try (OrthantClient client = connection.connect()) {
                 KafkaIngest ingest = new KafkaIngest(

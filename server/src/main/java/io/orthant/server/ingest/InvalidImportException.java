@@ -3,7 +3,7 @@ package io.orthant.server.ingest;
 import java.io.IOException;
 
 /** Input that is not in the import's format. The message names the position, the value and the cause. */
-final class InvalidImportException extends IOException {
+public final class InvalidImportException extends IOException {
     private static final long serialVersionUID = 1;
 
     InvalidImportException(String message) {

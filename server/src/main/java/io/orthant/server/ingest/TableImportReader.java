@@ -2,6 +2,7 @@ package io.orthant.server.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -14,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,6 +174,22 @@ public final class TableImportReader {
         } catch (InvalidImportException e) {
             return false;
         }
+    }
+
+    /** Reads a list with one ID per line, or a table without tag and op columns. Repeated IDs may be passed only once. */
+    public static void readUserIds(InputStream input, LongConsumer userIds) throws IOException {
+        TableImportReader reader = new TableImportReader(input, "unused", Runnable::run, BLOCK_BYTES, batch -> {
+            for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+                for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
+                    ids.forEachId(userIds);
+                }
+            }
+        });
+        // A single line with commas could also be one row of a table, whose other values are not user IDs.
+        if (reader.layout.isSingleLine() || reader.layout.opColumn() != TableLayout.ABSENT) {
+            throw new InvalidImportException("expected one ID per line, or a header with user_id and without op");
+        }
+        reader.readRows();
     }
 
     private static TableLayout findLayout(byte[] sample, boolean hasTagParameter) throws InvalidImportException {

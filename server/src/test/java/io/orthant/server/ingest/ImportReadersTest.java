@@ -126,6 +126,21 @@ class ImportReadersTest {
     }
 
     @Test
+    void readsUserIdsFromATable() throws IOException {
+        List<Long> userIds = new ArrayList<>();
+        TableImportReader.readUserIds(
+                openContent("Erasure\nUser ID;Year\n\"7\";2027\n9.0;2027\n".getBytes(UTF_8)), userIds::add);
+        assertThat(userIds).containsExactly(7L, 9L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"17,2027\n", "user_id,op\n1,remove\n", "user_id,tag\n1,a\n"})
+    void refusesUserIdsFromAnAmbiguousTable(String text) {
+        assertThatThrownBy(() -> TableImportReader.readUserIds(openContent(text.getBytes(UTF_8)), _ -> {}))
+                .isInstanceOf(InvalidImportException.class);
+    }
+
+    @Test
     void refusesOtherEncodings() {
         String text = "user_id,tag\n1,a\n2,café\n";
 

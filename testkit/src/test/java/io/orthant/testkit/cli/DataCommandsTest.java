@@ -186,9 +186,10 @@ class DataCommandsTest {
         assertThat(shell.runOrthant("save", "my audience", "source")).isEqualTo("200000\n");
         assertThat(shell.tryOrthant("delete-users", 500_003, "5e5").exitCode()).isEqualTo(2);
         shell.runOrthant("delete-users", 500_000, "--file", "erase.txt");
+        shell.runScript("\"$ORTHANT\" delete-users --file <(echo user_id; seq 600000 619999)");
         shell.runOrthant("drop", "source");
 
-        assertThat(cluster.getClient().count("'my audience'")).isEqualTo(199_997);
+        assertThat(cluster.getClient().count("'my audience'")).isEqualTo(179_997);
         assertThat(cluster.getClient().listTags("source", null, 10).tags()).isEmpty();
     }
 }
