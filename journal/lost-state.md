@@ -35,6 +35,7 @@ A recovering replica draws a nonce and sends it with each response.
 | Two empty disks and one lagging replica would elect unanimously and silently lose writes | Evidence has two grades. A unanimous election admits at most one `CERTAIN` loss; `--accept-data-loss` overrides that |
 | A rolled-back leader of term T campaigns for T again, and its old voter grants again | A pre-vote needs a term above the voter's, and each attempt has a random ballot, so no old response counts |
 | A replica that missed a split gets the right half by snapshot, would be recovering, and could not help while another node is down | The parent records the interval that it gave up without applying the split. That proves that the right half never existed there |
+| That parent is only `SUSPECTED`, as after a tear within a sector. Its right half counted as `CERTAIN`, so one real loss blocked the range (4 of 11,000 simulator seeds) | The record keeps the parent's grade, in the sign of its replica ID, which needs no new log format |
 | The same right half has no leader to send the snapshot | Any replica may send one; it is committed state |
 | A restart replays a split whose right half was deleted as damaged, and would recreate it with no memory of its votes | A split creates no right half where the range has a tombstone |
 | A recovering parent replays a split that it had applied in its lost history | The right half inherits the state loss for splits up to the index at which the recovery ended |

@@ -2,6 +2,7 @@ package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.LogWrite;
+import io.orthant.raft.StateLoss;
 import io.orthant.server.codec.RecordCodec;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,28 @@ public final class LogRecords {
             List<PositionGap> positionGaps,
             Map<String, Long> peerPositions) {}
 
-    /** An intact replica gave up {@code interval} without applying its split, so it has promised nothing there. */
-    public record SkippedSplit(IdInterval interval, int replicaId) {}
+    /**
+     * A replica gave up {@code interval} without applying its split, so it has promised nothing there.
+     *
+     * @param replicaId negated if the replica was suspected of a state loss
+     */
+    public record SkippedSplit(IdInterval interval, int replicaId) {
+        StateLoss getStateLoss() {
+            return replicaId < 0 ? StateLoss.SUSPECTED : StateLoss.NONE;
+        }
+
+        SkippedSplit markSuspected() {
+            return new SkippedSplit(interval, -Math.abs(replicaId));
+        }
+
+        boolean isOfReplica(int otherReplicaId) {
+            return Math.abs(replicaId) == otherReplicaId;
+        }
+
+        SkippedSplit withInterval(long firstId, long lastId) {
+            return new SkippedSplit(new IdInterval(firstId, lastId), replicaId);
+        }
+    }
 
     /** A boot found the log at {@code afterPosition} and continued at {@code beforePosition}. */
     public record PositionGap(long afterPosition, long beforePosition) {}

@@ -127,43 +127,53 @@ final class NodeStore implements WriteAheadLog.Owner {
     void recordSkippedSplit(Replica replica, RangeDescriptor newer) {
         long lastId = replica.getDescriptor().interval().lastId();
         RaftNode raft = replica.getRaft();
-        if (newer.interval().lastId() < lastId
-                && raft.getStateLossAt(replica.getAppliedIndex() + 1) == StateLoss.NONE) {
-            addSkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
+        StateLoss stateLoss = raft.getStateLossAt(replica.getAppliedIndex() + 1);
+        if (newer.interval().lastId() < lastId && stateLoss != StateLoss.CERTAIN) {
+            SkippedSplit skipped =
+                    new SkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
+            addSkippedSplit(stateLoss == StateLoss.NONE ? skipped : skipped.markSuspected());
         }
     }
 
-    private void addSkippedSplit(IdInterval interval, int replicaId) {
-        if (!interval.isEmpty()) {
-            skippedSplits.add(new SkippedSplit(interval, replicaId));
+    private void addSkippedSplit(SkippedSplit skipped) {
+        if (!skipped.interval().isEmpty()) {
+            skippedSplits.add(skipped);
         }
         if (skippedSplits.size() > MAX_SKIPPED_SPLIT_COUNT) {
             skippedSplits.removeFirst();
         }
     }
 
-    /** Returns whether the replica provably never existed on this node, and forgets that proof. */
-    boolean takeSkippedSplit(RangeDescriptor descriptor, int replicaId) {
+    /**
+     * Returns the state loss of a replica that a snapshot creates. It may have been on a disk that is gone, unless a skipped
+     * split proves that it never existed on this node. Forgets that proof.
+     */
+    StateLoss takeSkippedSplit(RangeDescriptor descriptor, int replicaId) {
         IdInterval interval = descriptor.interval();
         for (SkippedSplit skipped : skippedSplits) {
             IdInterval outer = skipped.interval();
-            if (skipped.replicaId() == replicaId && !interval.isEmpty() && outer.contains(interval)) {
+            if (skipped.isOfReplica(replicaId) && !interval.isEmpty() && outer.contains(interval)) {
                 skippedSplits.remove(skipped);
-                addSkippedSplit(new IdInterval(outer.firstId(), interval.firstId() - 1), replicaId);
+                addSkippedSplit(skipped.withInterval(outer.firstId(), interval.firstId() - 1));
                 if (interval.lastId() < outer.lastId()) {
-                    addSkippedSplit(new IdInterval(interval.lastId() + 1, outer.lastId()), replicaId);
+                    addSkippedSplit(skipped.withInterval(interval.lastId() + 1, outer.lastId()));
                 }
-                return !hasTombstone(descriptor.getRangeId());
+                return hasTombstone(descriptor.getRangeId()) ? StateLoss.CERTAIN : skipped.getStateLoss();
             }
         }
-        return false;
+        return StateLoss.CERTAIN;
     }
 
     boolean hasSkippedSplits() {
         return !skippedSplits.isEmpty();
     }
 
-    void clearSkippedSplits() {
-        skippedSplits.clear();
+    /** The right halves may have existed in the history that {@code evidence} concerns. */
+    void weakenSkippedSplits(StateLoss evidence) {
+        if (evidence == StateLoss.CERTAIN) {
+            skippedSplits.clear();
+        } else {
+            skippedSplits.replaceAll(SkippedSplit::markSuspected);
+        }
     }
 }

@@ -126,7 +126,7 @@ final class RecoveryController {
     }
 
     private static void beginRecovery(NodeStore store, Collection<Replica> affected, StateLoss evidence) {
-        store.clearSkippedSplits();
+        store.weakenSkippedSplits(evidence);
         for (Replica replica : affected) {
             replica.getRaft().beginRecovery(evidence);
             replica.scheduleFlush();

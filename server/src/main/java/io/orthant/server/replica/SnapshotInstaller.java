@@ -45,13 +45,8 @@ final class SnapshotInstaller {
         if (existing == null) {
             boolean isNeeded = needsSnapshot(offer);
             if (isNeeded) {
-                // Unless the opposite is proved, a replica with this ID may have been on a disk that is gone.
-                boolean isNew = host.getStore().takeSkippedSplit(descriptor, offer.recipientId());
-                host.createReplica(
-                                offer.recipientId(),
-                                state,
-                                offer.senderTerm(),
-                                isNew ? StateLoss.NONE : StateLoss.CERTAIN)
+                StateLoss stateLoss = host.getStore().takeSkippedSplit(descriptor, offer.recipientId());
+                host.createReplica(offer.recipientId(), state, offer.senderTerm(), stateLoss)
                         .getPersistence()
                         .writeImage(image, files);
                 host.getStore().writeNodeImage(() -> {});

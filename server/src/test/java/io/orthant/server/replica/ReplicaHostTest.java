@@ -113,6 +113,22 @@ class ReplicaHostTest {
     }
 
     @Test
+    void suspectedReplicaThatMissedASplitDoesNotCountAsASecondLoss() {
+        stopNode("n3");
+        simulation.runFor(Duration.ofSeconds(2));
+        split(1);
+        addUsers(0, 3000);
+        addUsers(1, 10);
+        stopNode("n2");
+        machines.get("n2").getDisk().deleteAllFiles();
+        simulation.runFor(Duration.ofSeconds(3));
+        restoreNode("n3", machines.get("n3").getDisk().copyImage(), false);
+        startNode("n2");
+        awaitCount(0, 3000, "n1", "n2", "n3");
+        awaitCount(1, 10, "n1", "n2", "n3");
+    }
+
+    @Test
     void logStaysBoundedBesideAnIdleRange() {
         split(1);
         addUsers(0, 4000);
