@@ -47,7 +47,10 @@ reveals the second case, unless they are unreachable or lost power at the same m
 | An unsynced marker in a file of its own | Chosen too. It costs one `pwrite` of 12 bytes per batch, and also reveals zeroed sectors, truncation and a deleted newest file. A power loss can undo it |
 
 The marker proves a loss, so its evidence is `CERTAIN`. The sector rule gives only `SUSPECTED`, since a disk may tear within a
-sector: a cluster of such disks then resumes by a unanimous election, without an operator. Neither quarantines the node's files.
+sector: a cluster of such disks then resumes by a unanimous election, without an operator. The node keeps the rest of its log.
+After a proved loss it quarantines the segment files that this rest does not name, since they may be the newest copy. Two simulator
+seeds truncated a founder's log to when it was the only voter, and the node stopped over a deleted file of its "only replica". It now
+quarantines that log and is rebuilt.
 
 What remains is damage that restores the very state before the write (zeros or a shorter file), together with a power loss that
 undoes the marker. That disk equals one whose fsync never finished, so only a second fsync could tell them apart.

@@ -13,6 +13,7 @@ import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.LogRecords.ReplicaWrite;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.wal.CorruptLogException;
+import io.orthant.server.wal.LogCondition;
 import io.orthant.server.wal.LogReader;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -69,11 +70,23 @@ final class StoreLoader {
     }
 
     static StoredNode loadStore(Disk disk, String nodeId) throws IOException {
-        return new StoreLoader(disk).loadNode(nodeId);
+        try {
+            return new StoreLoader(disk).loadNode(nodeId);
+        } catch (CorruptLogException e) {
+            LOGGER.error(
+                    "{}; moving all data files aside and rebuilding the replicas from their peers", e.getMessage());
+            StoreLoader loader = new StoreLoader(disk);
+            // Oldest first: a crash in between leaves a log that still fails the check.
+            for (String name : LogReader.listFiles(disk)) {
+                loader.quarantineFile(name);
+            }
+            return loader.loadNode(nodeId);
+        }
     }
 
     private StoredNode loadNode(String nodeId) throws IOException {
-        LogReader.Content log = readLogOrQuarantine();
+        LogReader.Content log = LogReader.readLog(disk);
+        boolean hasLostEnd = log.condition() == LogCondition.LOST_END;
         log.records().forEach(bytes -> replayRecord(LogRecords.CODEC.decode(bytes)));
         NodeImage image = nodeImage;
         if (image != null && !image.nodeId().equals(nodeId)) {
@@ -82,14 +95,14 @@ final class StoreLoader {
         Set<String> intactNames = new HashSet<>();
         Set<String> damagedNames = new HashSet<>();
         for (StoredReplica replica : replicas.values()) {
-            replica.state = openState(replica);
+            replica.state = openState(replica, hasLostEnd);
             replica.image
                     .files()
                     .forEach(file -> (replica.state == null ? damagedNames : intactNames).add(file.name()));
         }
         for (String name : disk.listFiles(SegmentFiles.PREFIX)) {
             // Such files may be the last copy if the other replicas are lost too.
-            if (image == null || (!intactNames.contains(name) && damagedNames.contains(name))) {
+            if (image == null || (!intactNames.contains(name) && (hasLostEnd || damagedNames.contains(name)))) {
                 quarantineFile(name);
             } else if (!intactNames.contains(name)) {
                 disk.deleteFile(name);
@@ -107,20 +120,6 @@ final class StoreLoader {
                                 image.positionGaps(),
                                 peerPositions),
                 replicas.values());
-    }
-
-    private LogReader.Content readLogOrQuarantine() throws IOException {
-        try {
-            return LogReader.readLog(disk);
-        } catch (CorruptLogException e) {
-            LOGGER.error(
-                    "{}; moving all data files aside and rebuilding the replicas from their peers", e.getMessage());
-            // Oldest first: a crash in between leaves a log that still fails the check.
-            for (String name : LogReader.listFiles(disk)) {
-                quarantineFile(name);
-            }
-            return LogReader.Content.EMPTY;
-        }
     }
 
     private void quarantineFile(String name) throws IOException {
@@ -147,7 +146,7 @@ final class StoreLoader {
         }
     }
 
-    private @Nullable RangeState openState(StoredReplica replica) throws IOException {
+    private @Nullable RangeState openState(StoredReplica replica, boolean hasLostEnd) throws IOException {
         List<SegmentFile> files = new ArrayList<>();
         for (RangeImage.StoredFile stored : replica.image.files()) {
             try {
@@ -160,6 +159,10 @@ final class StoreLoader {
             } catch (CorruptSegmentException | NoSuchFileException e) {
                 IdInterval interval = replica.image.descriptor().interval();
                 if (replica.log.getLatestConfiguration().getVoterCount() == 1) {
+                    if (hasLostEnd) {
+                        // The lost batches may have added voters.
+                        throw new CorruptLogException("the log has lost its end, and the rest needs " + stored.name());
+                    }
                     throw new IOException(
                             "the only replica of range " + interval + " is damaged: " + e.getMessage(), e);
                 }

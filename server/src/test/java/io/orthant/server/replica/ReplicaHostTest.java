@@ -203,6 +203,23 @@ class ReplicaHostTest {
     }
 
     @Test
+    void rebuildsANodeWhoseLogIsTruncatedToWhenItHadTheOnlyReplica() {
+        changeMembers(0, "n1");
+        addUsers(0, 1000);
+        SimulatedDisk disk = machines.get("n1").getDisk();
+        SimulatedDisk.Image oldDisk = disk.copyImage();
+        changeMembers(0, "n1", "n2", "n3");
+        byte[] marker = disk.getContent("log-end");
+        stopNode("n1");
+        disk.restoreImage(oldDisk, true);
+        disk.setContent("log-end", marker);
+        disk.listFiles().stream().filter(name -> name.startsWith("segment-")).forEach(disk::deleteFile);
+        startNode("n1");
+        awaitCount(0, 1000, "n1", "n2", "n3");
+        assertThat(disk.listFiles()).anyMatch(name -> name.startsWith("quarantine-wal-"));
+    }
+
+    @Test
     void twoNodesWithTornLogsServeWithoutTheThird() {
         addUsers(0, 10);
         List.of("n1", "n2", "n3").forEach(this::stopNode);
