@@ -52,6 +52,9 @@ After a proved loss it quarantines the segment files that this rest does not nam
 seeds truncated a founder's log to when it was the only voter, and the node stopped over a deleted file of its "only replica". It now
 quarantines that log and is rebuilt.
 
+The marker's cost is within the noise. A loop of 9 KB writes with `fdatasync` on ext4, in three alternating runs, had means of 0.174, 0.199
+and 0.177 ms without it, and of 0.181, 0.180 and 0.173 ms with it.
+
 What remains is damage that restores the very state before the write (zeros or a shorter file), together with a power loss that
 undoes the marker. That disk equals one whose fsync never finished, so only a second fsync could tell them apart.
 

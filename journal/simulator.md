@@ -83,6 +83,18 @@ simulator, **seeds 1 to 100,000 pass at commit 9a000f4**. The simulator flipped 
 damage. A [general rule](shared-log.md#damage-to-the-last-batch) has replaced that remedy, and the simulator now flips up to 8 bits, overwrites or zeroes
 a sector, and truncates or deletes a file, half of the time at the end of the log.
 
+## An open defect: a range without a leader after two splits
+
+At commit 0809078, seed 29471 fails `LIVENESS`; the other 11,999 of seeds 15,001 to 19,000 and 23,001 to 31,000 pass. No data is lost.
+
+1. Node n1 misses the split that creates range 5. Range 5 then splits again, at index 33, and n4 stores the right half, range 8.
+2. All nodes lose power. Node n3 keeps entry 33 but not its commit index, and n4 loses its replica of range 5.
+3. Node n1 gets range 8 by snapshot. It then refuses every snapshot of range 5, which is at index 32 and overlaps range 8.
+4. Range 5 needs the vote of n1 to commit entry 33, and n1 needs that commit to get a replica.
+
+Neither of two remedies was built. Installing the overlapping parent would let it attest for the right half. Discarding the right
+half could cost that range its majority.
+
 ## Wrong alarms of the checks
 
 - A parent and its right half do overlap on one node, briefly after a restart, until the parent replays the split.
