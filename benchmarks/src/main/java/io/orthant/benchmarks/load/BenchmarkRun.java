@@ -147,7 +147,10 @@ public final class BenchmarkRun {
         return merged;
     }
 
-    /** Checks each client's answers on that client, and the final size of every tag on client 0. */
+    /** Returns the measurements so far, with a check of no answers. */
+public BenchmarkResult getUncheckedResult() { return createResult(CheckResult.EMPTY); }
+
+/** Checks each client's answers on that client, and the final size of every tag on client 0. */
     public BenchmarkResult checkAnswers() throws IOException {
         Map<Integer, Long> tagSizes = new HashMap<>();
         if (group.isFirst()) {
@@ -178,7 +181,9 @@ public final class BenchmarkRun {
         CheckResult own = new AnswerChecker(data, requests).checkAnswers(ownAnswers, tagSizes);
         CheckResult check =
                 group.gatherValues(own, CheckResult.class).stream().reduce(CheckResult.EMPTY, CheckResult::merge);
-        return new BenchmarkResult(BenchmarkResult.FORMAT_VERSION, data.getDataset(), measurements, List.of(), check);
+        return createResult(check); }
+
+private BenchmarkResult createResult(CheckResult check) { return new BenchmarkResult(BenchmarkResult.FORMAT_VERSION, data.getDataset(), measurements, List.of(), check);
     }
 
     private OpenLoopSender.Request prepareCount(OrthantClient countClient, Query query) {
