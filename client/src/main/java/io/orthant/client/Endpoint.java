@@ -108,6 +108,11 @@ final class Endpoint {
         return false;
     }
 
+    /** Returns the time until the next probe is due, which is negative once it is overdue. */
+    synchronized long getProbeDelayNanos(long now) {
+        return nextProbeNanos - now;
+    }
+
     /** Returns true at most once per probe interval. */
     synchronized boolean tryStartProbe() {
         long now = System.nanoTime();

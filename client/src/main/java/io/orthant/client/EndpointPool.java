@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -26,6 +28,17 @@ final class EndpointPool {
     /** Unrelated failures of this many nodes are unlikely without an answer from their zone in between. */
     private static final int ZONE_FAILURE_NODE_COUNT = 3;
 
+    /**
+     * A probe is a count, so one per suspected node and second could exceed the client's own load in a large cluster, and keep it
+     * overloaded. See journal/zone-loss.md.
+     */
+    private static final double PROBE_TOKENS_PER_REQUEST = 0.05;
+
+    private static final double MAX_PROBE_TOKENS = 3;
+
+    /** While no node is healthy, callers may all be blocked and earn no tokens, so a token is granted this often. */
+    private static final long FREE_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** From the strictest to the weakest. */
     private enum Requirement {
         HEALTHY_IN_OTHER_ZONE,
@@ -36,6 +49,8 @@ final class EndpointPool {
     private final List<Endpoint> configured;
     private final Consumer<Endpoint> prober;
     private final AtomicInteger turn;
+    private final TokenBucket probeTokens = new TokenBucket(MAX_PROBE_TOKENS);
+    private long nextFreeProbeNanos = System.nanoTime();
     private volatile List<Endpoint> discovered = List.of();
 
     /** Calls {@code prober} with a suspected endpoint when its next health check is due. */
@@ -53,7 +68,13 @@ final class EndpointPool {
     Endpoint choose(Collection<Endpoint> excluded) {
         int index = turn.getAndIncrement() & Integer.MAX_VALUE;
         List<Endpoint> others = discovered;
+        if (excluded.isEmpty()) {
+            probeTokens.addTokens(PROBE_TOKENS_PER_REQUEST);
+        }
         for (Requirement requirement : Requirement.values()) {
+            if (requirement == Requirement.NONE) {
+                grantFreeProbe();
+            }
             Endpoint chosen = scan(configured, index, excluded, requirement);
             if (chosen == null) {
                 chosen = scan(
@@ -138,8 +159,8 @@ final class EndpointPool {
         for (int offset = 0; offset < endpoints.size(); offset++) {
             Endpoint endpoint = endpoints.get((startIndex % endpoints.size() + offset) % endpoints.size());
             if (requirement != Requirement.NONE && endpoint.isSuspected()) {
-                if (endpoint.tryStartProbe()) {
-                    prober.accept(endpoint);
+                if (endpoint.getProbeDelayNanos(System.nanoTime()) <= 0 && probeTokens.tryAcquireToken()) {
+                    probeLongestWaiting();
                 }
             } else if (!excluded.contains(endpoint)
                     && !(requirement == Requirement.HEALTHY_IN_OTHER_ZONE && endpoint.sharesZoneWithAny(excluded))) {
@@ -149,5 +170,22 @@ final class EndpointPool {
             }
         }
         return null;
+    }
+
+    private synchronized void grantFreeProbe() {
+        long now = System.nanoTime();
+        if (now - nextFreeProbeNanos >= 0) {
+            nextFreeProbeNanos = now + FREE_PROBE_GAP_NANOS;
+            probeTokens.addTokens(1);
+        }
+    }
+
+    private void probeLongestWaiting() {
+        long now = System.nanoTime();
+        Stream.concat(configured.stream(), discovered.stream())
+                .filter(Endpoint::isSuspected)
+                .min(Comparator.comparingLong(endpoint -> endpoint.getProbeDelayNanos(now)))
+                .filter(Endpoint::tryStartProbe)
+                .ifPresent(prober);
     }
 }

@@ -18,7 +18,7 @@ final class HedgePolicy {
     private final RequestKind kind;
     private final long[] latencyNanos = new long[SAMPLE_COUNT];
     private long recordedCount;
-    private double tokens = MAX_TOKENS;
+    private final TokenBucket tokens = new TokenBucket(MAX_TOKENS);
     private volatile long delayNanos;
 
     HedgePolicy(RequestKind kind) {
@@ -32,7 +32,7 @@ final class HedgePolicy {
     }
 
     synchronized void recordSuccess(long attemptNanos) {
-        tokens = Math.min(MAX_TOKENS, tokens + TOKENS_PER_REQUEST);
+        tokens.addTokens(TOKENS_PER_REQUEST);
         latencyNanos[(int) (recordedCount++ % SAMPLE_COUNT)] = attemptNanos;
         if (recordedCount % SAMPLES_PER_ESTIMATE == 0) {
             long[] sorted = Arrays.copyOf(latencyNanos, (int) Math.min(recordedCount, SAMPLE_COUNT));
@@ -41,16 +41,12 @@ final class HedgePolicy {
         }
     }
 
-    synchronized boolean tryAcquireToken() {
-        if (tokens < 1) {
-            return false;
-        }
-        tokens--;
-        return true;
+    boolean tryAcquireToken() {
+        return tokens.tryAcquireToken();
     }
 
     /** Returns the token of a hedge that exposed a failed node, since it added no load. */
-    synchronized void refundToken() {
-        tokens = Math.min(MAX_TOKENS, tokens + 1);
+    void refundToken() {
+        tokens.addTokens(1);
     }
 }

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.client.api.NodeInfo;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EndpointPoolTest {
     private static final int ZONE_SIZE = 5;
     private static final int CLUSTER_SIZE = 3 * ZONE_SIZE;
+
+    private final List<Endpoint> probedEndpoints = new ArrayList<>();
 
     @Test
     void secondAttemptGoesToAnotherZone() {
@@ -61,6 +65,20 @@ class EndpointPoolTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void probesStayASmallShareOfTheRequestsAndReachEverySuspectedNode() throws InterruptedException {
+        EndpointPool pool = createPool();
+        List<Endpoint> suspected = listEndpoints(pool).subList(0, 2 * ZONE_SIZE);
+        suspected.forEach(Endpoint::suspect);
+        TimeUnit.NANOSECONDS.sleep(suspected.get(suspected.size() - 1).getProbeDelayNanos(System.nanoTime()));
+
+        IntStream.range(0, 20).forEach(index -> pool.choose(List.of()));
+        assertThat(probedEndpoints).hasSizeBetween(1, 4);
+
+        IntStream.range(0, 200).forEach(index -> pool.choose(List.of()));
+        assertThat(probedEndpoints).containsAll(suspected);
+    }
+
     private static void failEndpoint(EndpointPool pool, Endpoint endpoint) {
         endpoint.suspect();
         pool.suspectZoneIfSilent(endpoint);
@@ -76,14 +94,14 @@ class EndpointPoolTest {
         return "http://127.0.0.1:" + (7700 + nodeIndex);
     }
 
-    private static EndpointPool createPool() {
+    private EndpointPool createPool() {
         List<NodeInfo> nodes = IntStream.range(0, CLUSTER_SIZE)
                 .mapToObj(index -> new NodeInfo("n" + index, formatUrl(index), "up", "z" + index / ZONE_SIZE))
                 .toList();
         List<URI> urls = nodes.stream()
                 .map(node -> ClientBuilder.parseUrl(node.httpUrl()))
                 .toList();
-        EndpointPool pool = new EndpointPool(urls, endpoint -> {});
+        EndpointPool pool = new EndpointPool(urls, probedEndpoints::add);
         pool.setMembers(nodes);
         return pool;
     }
