@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -29,10 +28,20 @@ public final class AnswerChecker {
     /** In order of acknowledgement. */
     private final List<RequestTimes> requests;
 
+    /** The positions in {@link #requests}, in order of sending. */
+    private final int[] sendOrder;
+
+    private final long maxPairBytes;
     private final int threadCount = Runtime.getRuntime().availableProcessors();
 
     /** {@code requests} lists every request ever sent to the cluster since the data was loaded. */
     public AnswerChecker(DataGenerator data, List<RequestTimes> requests) {
+        this(data, requests, Runtime.getRuntime().maxMemory() / 3);
+    }
+
+    /** Updates above {@code maxPairBytes} are replayed in several passes. */
+    AnswerChecker(DataGenerator data, List<RequestTimes> requests, long maxPairBytes) {
+        this.maxPairBytes = maxPairBytes;
         if (requests.size() >= PairList.MAX_REQUEST_COUNT) {
             throw new IllegalArgumentException(
                     "expected fewer than " + PairList.MAX_REQUEST_COUNT + " requests, but got " + requests.size());
@@ -42,56 +51,52 @@ public final class AnswerChecker {
         this.requests = requests.stream()
                 .sorted(Comparator.comparingLong(RequestTimes::acknowledgedNanos))
                 .toList();
+        sendOrder = IntStream.range(0, requests.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(
+                        position -> this.requests.get(position).sentNanos()))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     /** {@code finalTagSizes} holds, by rank, the sizes that the cluster reported after all requests had succeeded. */
     public CheckResult checkAnswers(List<Answer> answers, Map<Integer, Long> finalTagSizes) {
         List<PendingAnswer> pending = prepareAnswers(answers);
-        List<ChunkReplayer> replayers = Stream.generate(() -> new ChunkReplayer(data, pending, requests.size()))
+        List<ChunkReplayer> replayers = Stream.generate(() -> new ChunkReplayer(data, pending, sendOrder))
                 .limit(threadCount)
                 .toList();
         long requestLimit =
                 requests.stream().mapToLong(RequestTimes::requestIndex).max().orElse(-1) + 1;
         int chunkCount = (int) Math.ceilDiv(updates.getUserCountAfter(requestLimit), Dataset.CHUNK_SIZE);
         long pairBytes = (long) requests.size() * UpdateGenerator.PAIRS_PER_REQUEST * HEAP_BYTES_PER_PAIR;
-        int passCount = (int) (1 + pairBytes / (Runtime.getRuntime().maxMemory() / 3));
+        int passCount = (int) (1 + pairBytes / maxPairBytes);
         for (int pass = 0; pass < passCount; pass++) {
             replayPass(replayers, chunkCount, pass, passCount);
         }
         return compareResults(pending, replayers, finalTagSizes);
     }
 
-    private List<PendingAnswer> prepareAnswers(List<Answer> answers) {
-        int[] sendOrder = IntStream.range(0, requests.size())
-                .boxed()
-                .sorted(Comparator.comparingLong(
-                        position -> requests.get(position).sentNanos()))
-                .mapToInt(Integer::intValue)
-                .toArray();
+    List<PendingAnswer> prepareAnswers(List<Answer> answers) {
+
         List<PendingAnswer> pending = new ArrayList<>();
         int acknowledgedCount = 0;
-        int sentCount = 0;
-        TreeSet<Integer> inFlight = new TreeSet<>();
+        int fromSendIndex = 0;
         for (Answer answer : answers.stream()
                 .sorted(Comparator.comparingLong(Answer::sentNanos))
                 .toList()) {
-            while (sentCount < sendOrder.length
-                    && requests.get(sendOrder[sentCount]).sentNanos() <= answer.sentNanos()) {
-                inFlight.add(sendOrder[sentCount++]);
-            }
             while (acknowledgedCount < requests.size()
                     && requests.get(acknowledgedCount).acknowledgedNanos() < answer.sentNanos()) {
-                inFlight.remove(acknowledgedCount++);
+                acknowledgedCount++;
             }
-            IntStream.Builder concurrent = IntStream.builder();
-            inFlight.forEach(concurrent::add);
-            for (int index = sentCount;
-                    index < sendOrder.length && requests.get(sendOrder[index]).sentNanos() <= answer.repliedNanos();
-                    index++) {
-                concurrent.add(sendOrder[index]);
+            while (fromSendIndex < sendOrder.length && sendOrder[fromSendIndex] < acknowledgedCount) {
+                fromSendIndex++;
             }
-            pending.add(PendingAnswer.create(
-                    answer, acknowledgedCount, concurrent.build().toArray()));
+            int toSendIndex = fromSendIndex;
+            while (toSendIndex < sendOrder.length
+                    && requests.get(sendOrder[toSendIndex]).sentNanos() <= answer.repliedNanos()) {
+                toSendIndex++;
+            }
+            pending.add(PendingAnswer.create(answer, acknowledgedCount, fromSendIndex, toSendIndex));
         }
         return pending;
     }

@@ -16,17 +16,19 @@ final class ChunkReplayer {
     final long[] tagSizes;
 
     private final List<PendingAnswer> answers;
+    private final int[] sendOrder;
     private final ChunkState state;
     /** By request position: the index of its first pair in the current chunk. */
     private final int[] requestOffsets;
 
     private final PairList concurrentPairs = new PairList();
 
-    /** {@code answers} are in order of sending. */
-    ChunkReplayer(DataGenerator data, List<PendingAnswer> answers, int requestCount) {
+    /** {@code answers} are in order of sending, as are the request positions in {@code sendOrder}. */
+    ChunkReplayer(DataGenerator data, List<PendingAnswer> answers, int[] sendOrder) {
+        this.sendOrder = sendOrder;
         this.answers = answers;
         state = new ChunkState(data);
-        requestOffsets = new int[requestCount + 1];
+        requestOffsets = new int[sendOrder.length + 1];
         lowerBounds = new long[answers.size()];
         upperBounds = new long[answers.size()];
         tagSizes = new long[data.getDataset().tagCount() + 1];
@@ -68,7 +70,11 @@ final class ChunkReplayer {
     /** Collects the concurrent pairs that would change one of the query's tags. */
     private void collectConcurrentPairs(PendingAnswer answer, PairList pairs) {
         concurrentPairs.clear();
-        for (int position : answer.concurrentPositions()) {
+        for (int sendIndex = answer.fromSendIndex(); sendIndex < answer.toSendIndex(); sendIndex++) {
+            int position = sendOrder[sendIndex];
+            if (position < answer.acknowledgedCount()) {
+                continue;
+            }
             for (int index = requestOffsets[position]; index < requestOffsets[position + 1]; index++) {
                 long pair = pairs.getPair(index);
                 int rank = PairList.getRank(pair);

@@ -7,17 +7,19 @@ import io.orthant.benchmarks.workload.Query;
  * acknowledgement, and operands by their bit in a mask.
  *
  * @param acknowledgedCount the requests acknowledged before the query was sent, which the answer must include
- * @param concurrentPositions the other requests that were sent before the reply, which it may include
+ * @param fromSendIndex in order of sending, the first of the other requests
+ * @param toSendIndex the number of requests that were sent before the reply, which the answer may include
  */
 record PendingAnswer(
         Answer answer,
         int acknowledgedCount,
-        int[] concurrentPositions,
+        int fromSendIndex,
+        int toSendIndex,
         int[] ranks,
         int[] groupMasks,
         int excludedMask) {
 
-    static PendingAnswer create(Answer answer, int acknowledgedCount, int[] concurrentPositions) {
+    static PendingAnswer create(Answer answer, int acknowledgedCount, int fromSendIndex, int toSendIndex) {
         Query query = answer.query();
         int[] groupMasks = new int[query.groups().length];
         int bit = 0;
@@ -26,7 +28,7 @@ record PendingAnswer(
             bit += query.groups()[group].length;
         }
         return new PendingAnswer(
-                answer, acknowledgedCount, concurrentPositions, query.listRanks(), groupMasks, -1 << bit);
+                answer, acknowledgedCount, fromSendIndex, toSendIndex, query.listRanks(), groupMasks, -1 << bit);
     }
 
     /** Returns the operand's bit, or 0 if the query does not use the tag. */

@@ -148,9 +148,11 @@ public final class BenchmarkRun {
     }
 
     /** Returns the measurements so far, with a check of no answers. */
-public BenchmarkResult getUncheckedResult() { return createResult(CheckResult.EMPTY); }
+    public BenchmarkResult getUncheckedResult() {
+        return createResult(CheckResult.EMPTY);
+    }
 
-/** Checks each client's answers on that client, and the final size of every tag on client 0. */
+    /** Checks each client's answers on that client, and the final size of every tag on client 0. */
     public BenchmarkResult checkAnswers() throws IOException {
         Map<Integer, Long> tagSizes = new HashMap<>();
         if (group.isFirst()) {
@@ -181,9 +183,11 @@ public BenchmarkResult getUncheckedResult() { return createResult(CheckResult.EM
         CheckResult own = new AnswerChecker(data, requests).checkAnswers(ownAnswers, tagSizes);
         CheckResult check =
                 group.gatherValues(own, CheckResult.class).stream().reduce(CheckResult.EMPTY, CheckResult::merge);
-        return createResult(check); }
+        return createResult(check);
+    }
 
-private BenchmarkResult createResult(CheckResult check) { return new BenchmarkResult(BenchmarkResult.FORMAT_VERSION, data.getDataset(), measurements, List.of(), check);
+    private BenchmarkResult createResult(CheckResult check) {
+        return new BenchmarkResult(BenchmarkResult.FORMAT_VERSION, data.getDataset(), measurements, List.of(), check);
     }
 
     private OpenLoopSender.Request prepareCount(OrthantClient countClient, Query query) {

@@ -2,14 +2,17 @@ package io.orthant.benchmarks.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.orthant.benchmarks.workload.DataGenerator;
 import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Query;
 import io.orthant.benchmarks.workload.QueryGenerator;
 import io.orthant.benchmarks.workload.UpdateGenerator;
 import io.orthant.benchmarks.workload.UpdatePairs;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,9 @@ class AnswerCheckerTest {
     private static final int REQUEST_COUNT = 12;
     private static final int TAG_COUNT = 1_000;
 
+    /** Makes the replay take three passes. */
+    private static final long MAX_PAIR_BYTES = 300_000;
+
     private final DataGenerator data = new DataGenerator(new Dataset(11, 3L << 16, TAG_COUNT, 2));
     private final QueryGenerator queries = new QueryGenerator(5, TAG_COUNT);
     private final RoaringBitmap[] tags = new RoaringBitmap[TAG_COUNT + 1];
@@ -29,7 +35,8 @@ class AnswerCheckerTest {
             data,
             LongStream.range(0, REQUEST_COUNT)
                     .mapToObj(index -> new RequestTimes(index, 10 * index, 10 * index + 25))
-                    .toList());
+                    .toList(),
+            MAX_PAIR_BYTES);
 
     AnswerCheckerTest() {
         char[] scratch = new char[Dataset.CHUNK_SIZE];
@@ -87,6 +94,25 @@ class AnswerCheckerTest {
                 List.of(new Answer(query, 100, 101, stale), new Answer(query, 11, 12, countQuery(query))), Map.of());
 
         assertThat(result.wrongCount()).isEqualTo(2);
+    }
+
+    @Test
+    void memoryPerAnswerDoesNotGrowWithTheRequestsInFlight() {
+        int inFlightCount = 500;
+        AnswerChecker stalledChecker = new AnswerChecker(
+                data,
+                LongStream.range(0, inFlightCount)
+                        .mapToObj(index -> new RequestTimes(index, 0, 1_000))
+                        .toList());
+        List<Answer> answers = Collections.nCopies(10_000, new Answer(Query.ofTag(1), 1, 2, 0));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        List<PendingAnswer> pending = stalledChecker.prepareAnswers(answers);
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / answers.size())
+                .isLessThan(inFlightCount * Integer.BYTES);
+        assertThat(pending).allMatch(answer -> answer.fromSendIndex() == 0 && answer.toSendIndex() == inFlightCount);
     }
 
     private void applyRequests(int fromRequest, int toRequest) {
