@@ -64,6 +64,7 @@ final class LoadMeter {
     private final Rate evaluationRate = new Rate(EVALUATION_WINDOW_SECONDS, IDLE_EVALUATION_CORES);
     private ReplicaStatus lastStatus;
     private long lastSampleNanos;
+    private long lastLeaderTerm;
 
     LoadMeter(ReplicaStatus status, long nowNanos) {
         lastStatus = status;
@@ -75,14 +76,22 @@ final class LoadMeter {
         return lastStatus.descriptor().interval().equals(status.descriptor().interval());
     }
 
-    void addSample(ReplicaStatus status, boolean isLeader, long nowNanos) {
+    /**
+     * Only a leader's counters show the current load. Any other replica may be replaying its log or catching up, at many times
+     * the rate of the writes.
+     *
+     * @param leaderTerm the term that the replica leads, once it has applied an entry of it; otherwise 0
+     */
+    void addSample(ReplicaStatus status, long leaderTerm, long nowNanos) {
         double seconds = (nowNanos - lastSampleNanos) / 1e9;
-        writeRate.addSample((double) (status.writtenPairCount() - lastStatus.writtenPairCount()), seconds);
-        if (isLeader && status.term() == lastStatus.term()) {
+        if (leaderTerm != 0 && leaderTerm == lastLeaderTerm) {
+            writeRate.addSample((double) (status.writtenPairCount() - lastStatus.writtenPairCount()), seconds);
             evaluationRate.addSample((status.evaluationNanos() - lastStatus.evaluationNanos()) / 1e9, seconds);
         } else {
+            writeRate.clear();
             evaluationRate.clear();
         }
+        lastLeaderTerm = leaderTerm;
         lastStatus = status;
         lastSampleNanos = nowNanos;
     }

@@ -77,6 +77,15 @@ final class RangeTracker {
                 .toList();
     }
 
+    /** Returns the number of ranges that a node leads and that have yet to finish their first placement. */
+    long countUnplacedRanges(String leaderNodeId) {
+        return rangesById.values().stream()
+                .filter(range -> range.awaitsPlacement
+                        || (range.assignment != null && range.assignment.reason() == Reason.FIRST_PLACEMENT))
+                .filter(range -> range.getLeaderNodeId().equals(leaderNodeId))
+                .count();
+    }
+
     /** Returns the nodes that are members of a range, or about to be. */
     Set<String> findNodesWithReplicas() {
         Set<String> nodeIds = new HashSet<>();
@@ -153,6 +162,7 @@ final class RangeTracker {
             if (hasLostTarget || now - range.assignmentDeadlineNanos > 0) {
                 LOGGER.info("Cancelling {}: {}", assignment, hasLostTarget ? "a target is not up" : "timeout");
                 nodes.backOffLeadership(assignment.leaderNodeId());
+                range.wasPlaced &= assignment.reason() != Reason.FIRST_PLACEMENT;
                 range.assignment = null;
             }
         }
@@ -214,7 +224,7 @@ final class RangeTracker {
                 mobility,
                 load.storedBytes(),
                 now - range.announcedAtNanos < PLAN_NANOS ? range.plannedBytes : 0,
-                range.isWriteRateMeasured && !isImporting ? load.writtenPairsPerSecond() : 0,
+                isImporting ? 0 : range.writtenPairsPerSecond,
                 range.evaluationCores);
     }
 

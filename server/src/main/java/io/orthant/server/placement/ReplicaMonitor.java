@@ -91,7 +91,8 @@ final class ReplicaMonitor {
             if (meter != metersByRangeId.get(status.descriptor().getRangeId())) {
                 publishReplica(replica);
             }
-            meter.addSample(status, replica.isLeader(), environment.loop().getNanoTime());
+            meter.addSample(
+                    status, replica.getView().leaderTerm(), environment.loop().getNanoTime());
             meters.put(status.descriptor().getRangeId(), meter);
         }
         metersByRangeId = meters;

@@ -15,6 +15,9 @@ final class TrackedRange {
     long reportedAtNanos;
     boolean isWriteRateMeasured;
 
+    /** The last measured rate, which may be an earlier leader's. */
+    double writtenPairsPerSecond;
+
     /** Kept across a change of leader, since the new one needs seconds to measure it. NaN until measured. */
     double evaluationCores = Double.NaN;
 
@@ -67,6 +70,7 @@ final class TrackedRange {
     void recordReport(RangeReport report, long nowNanos) {
         if (!report.range().descriptor().interval().equals(info.descriptor().interval())) {
             evaluationCores = Double.NaN;
+            writtenPairsPerSecond = 0;
             plannedBytes = 0;
             awaitsPlacement = false;
             wasPlaced = false;
@@ -74,6 +78,9 @@ final class TrackedRange {
         info = report.range();
         reportedAtNanos = nowNanos;
         isWriteRateMeasured = report.isWriteRateMeasured();
+        if (isWriteRateMeasured) {
+            writtenPairsPerSecond = info.load().writtenPairsPerSecond();
+        }
         if (report.isEvaluationMeasured()) {
             evaluationCores = info.load().evaluationCores();
         } else if (evaluationCores < LoadMeter.IDLE_EVALUATION_CORES) {

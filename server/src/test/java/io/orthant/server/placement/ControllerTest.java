@@ -226,4 +226,32 @@ class ControllerTest {
                 .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
                         .doesNotHaveDuplicates());
     }
+
+    @Test
+    void logReplayAfterARestartOfAllNodesSplitsNothing() {
+        PlacementCluster cluster = PlacementCluster.found(10, 3, 0);
+        SplittableRandom random = new SplittableRandom(10);
+        // 5,000 pairs/s, half of the rate at which a range splits.
+        for (int i = 0; i < 400; i++) {
+            cluster.await(cluster.addUsers("a", random.longs(1000, 0, 8 * CHUNK).toArray()));
+            cluster.simulation.runFor(Duration.ofMillis(200));
+        }
+        assertThat(cluster.listRanges()).hasSize(1);
+
+        List<String> nodeIds = cluster.getRunningNodeIds();
+        nodeIds.forEach(cluster::killNode);
+        nodeIds.forEach(cluster::restartNode);
+        List<PlacementCluster.TestNode> nodes =
+                nodeIds.stream().map(cluster::getNode).toList();
+        cluster.simulation.waitUntil(
+                () -> nodes.stream().anyMatch(node -> node.replicas().isStarted()), TIMEOUT);
+        // The replay takes seconds, as in a JVM that has not compiled it yet.
+        nodes.forEach(node ->
+                node.machine().setMaxWorkerDelayNanos(Duration.ofSeconds(3).toNanos()));
+        cluster.simulation.runFor(Duration.ofMillis(20));
+        nodes.forEach(node -> node.machine().setMaxWorkerDelayNanos(0));
+        cluster.runFor(30);
+
+        assertThat(cluster.listRanges()).hasSize(1);
+    }
 }
