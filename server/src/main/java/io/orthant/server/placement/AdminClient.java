@@ -26,8 +26,11 @@ final class AdminClient implements ClusterAdmin {
     private static final int MAX_PENDING_COMMANDS = 1024;
     private static final int MAX_METADATA_CHARACTERS = 16_384;
 
-    /** Cutting and placing take well under a second; the rest allows for hundreds of imports that start at once. */
-    private static final Duration PREPARE_IMPORT_TIMEOUT = Duration.ofSeconds(45);
+    /** Only a backstop: the controller ends a preparation once placement stops progressing. */
+    private static final Duration PREPARE_IMPORT_TIMEOUT = Duration.ofMinutes(5);
+
+    /** Outlasts an overload or a change of the controller, during which imports would all fill the same few nodes. */
+    private static final int IMPORT_SILENT_PERIOD_COUNT = 10;
 
     private final Environment environment;
     private final Transport transport;
@@ -156,7 +159,8 @@ final class AdminClient implements ClusterAdmin {
     @Override
     public CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount) {
         long startNanos = environment.loop().getNanoTime();
-        return runAsMember(() -> byteCount >= ImportGrid.MIN_IMPORT_BYTES && sync.isControllerReachable()
+        return runAsMember(() -> byteCount >= ImportGrid.MIN_IMPORT_BYTES
+                                && sync.hasControllerAnsweredWithin(IMPORT_SILENT_PERIOD_COUNT)
                         ? sendCommand(new AdminCommand.PrepareImport(interval, byteCount), PREPARE_IMPORT_TIMEOUT)
                         : CompletableFuture.<Void>completedFuture(null))
                 .exceptionally(failure -> null)
@@ -192,7 +196,8 @@ final class AdminClient implements ClusterAdmin {
             return;
         }
         // An import must not wait for a controller that has failed meanwhile (I7).
-        boolean isAbandoned = command instanceof AdminCommand.PrepareImport && !sync.isControllerReachable();
+        boolean isAbandoned = command instanceof AdminCommand.PrepareImport
+                && !sync.hasControllerAnsweredWithin(IMPORT_SILENT_PERIOD_COUNT);
         if (isAbandoned
                 || Duration.ofNanos(environment.loop().getNanoTime() - startNanos)
                                 .compareTo(timeout)

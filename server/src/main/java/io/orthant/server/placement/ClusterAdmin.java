@@ -53,7 +53,7 @@ public interface ClusterAdmin {
 
     /**
      * Announces that about {@code byteCount} bytes of bulk data follow for {@code interval}, so that ranges are cut and
-     * placed while they are empty. Completes at once if no range needs cutting. Never fails: after a timeout of its own
+     * placed while they are empty. Completes at once if no range needs cutting. Never fails: if placement stalls,
      * it completes, and the ranges split later by size.
      */
     CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount);

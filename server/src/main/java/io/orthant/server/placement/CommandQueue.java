@@ -28,6 +28,7 @@ final class CommandQueue {
     static final class PendingCommand {
         final String originNodeId;
         final AdminRequest request;
+        final long startNanos;
         long lastRequestNanos;
         int completedWriteCount;
 
@@ -35,7 +36,8 @@ final class CommandQueue {
         @Nullable
         List<String> targetVoters;
 
-        PendingCommand(String originNodeId, AdminRequest request) {
+        PendingCommand(String originNodeId, AdminRequest request, long startNanos) {
+            this.startNanos = startNanos;
             this.originNodeId = originNodeId;
             this.request = request;
         }
@@ -79,9 +81,9 @@ final class CommandQueue {
         if (isNew && pendingByRequestId.size() >= MAX_PENDING_COMMANDS) {
             return false;
         }
-        pendingByRequestId.computeIfAbsent(request.requestId(), id -> new PendingCommand(originNodeId, request))
-                        .lastRequestNanos =
-                environment.loop().getNanoTime();
+        long now = environment.loop().getNanoTime();
+        pendingByRequestId.computeIfAbsent(request.requestId(), id -> new PendingCommand(originNodeId, request, now))
+                .lastRequestNanos = now;
         return isNew;
     }
 

@@ -237,7 +237,7 @@ final class Controller {
                         splitPolicy.getImportRangeBytes(directory.getNodes().size());
                 ImportGrid grid =
                         isAutomatic ? ImportGrid.create(command.interval(), command.byteCount(), cellBytes) : null;
-                yield grid == null || rangeCommands.prepareImport(grid)
+                yield grid == null || rangeCommands.prepareImport(pending, grid)
                         ? createDelta(pending, command.interval())
                         : null;
             }

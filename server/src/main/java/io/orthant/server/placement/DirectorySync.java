@@ -95,7 +95,11 @@ final class DirectorySync {
     }
 
     boolean isControllerReachable() {
-        return unansweredPeriodCount <= 2;
+        return hasControllerAnsweredWithin(2);
+    }
+
+    boolean hasControllerAnsweredWithin(int reportPeriodCount) {
+        return unansweredPeriodCount <= reportPeriodCount;
     }
 
     /** Sends {@code message} to the controller; while that is unknown or silent, to every node that could be it. */

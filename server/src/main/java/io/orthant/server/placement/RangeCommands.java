@@ -37,6 +37,14 @@ final class RangeCommands {
     /** The parts of a first load follow each other within this time. */
     private static final long IMPORT_QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Cutting and placing a range take about a second. If no import's ranges get ready for this long, imports stop waiting. */
+    private static final long IMPORT_STALL_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+    /** From this size on, an empty range moves before it is cut into many, so that no node holds and places them all. */
+    private static final int MIN_SPREADING_NODE_COUNT = 64;
+
+    private static final int MAX_UNPLACED_RANGES_PER_LEADER = 8;
+
     /** A range of up to this size, which tag names alone can reach, moves in a few milliseconds. */
     static final long MAX_EMPTY_BYTES = 4 << 20;
 
@@ -50,6 +58,8 @@ final class RangeCommands {
     private final Map<Long, NavigableSet<Long>> boundsByRangeId = new TreeMap<>();
 
     private final Set<Long> reservedRangeIds = new HashSet<>();
+    private final Set<Long> importedRangeIds = new HashSet<>();
+    private long lastPreparedNanos;
     private long operatorQuietEndNanos;
     private long importQuietEndNanos;
 
@@ -62,6 +72,7 @@ final class RangeCommands {
         this.ranges = ranges;
         operatorQuietEndNanos = environment.loop().getNanoTime();
         importQuietEndNanos = operatorQuietEndNanos;
+        lastPreparedNanos = operatorQuietEndNanos;
     }
 
     boolean isOperatorActive() {
@@ -80,7 +91,12 @@ final class RangeCommands {
         boundsByRangeId.forEach((rangeId, bounds) -> {
             TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(rangeId));
             // A range in an interrupted move cannot split, and stays unreserved so that repair can end the move.
-            if (range != null && range.assignment == null && !range.hasExtraMembers()) {
+            if (range == null || range.assignment != null || range.hasExtraMembers()) {
+                return;
+            }
+            if (importedRangeIds.contains(rangeId) && shouldMoveBeforeSplit(range, bounds.size())) {
+                range.awaitsPlacement = true;
+            } else {
                 reservedRangeIds.add(rangeId);
                 long atId = List.copyOf(bounds).get(bounds.size() / 2);
                 transport.send(
@@ -92,7 +108,21 @@ final class RangeCommands {
         Set<Long> reserved = new HashSet<>(reservedRangeIds);
         boundsByRangeId.clear();
         reservedRangeIds.clear();
+        importedRangeIds.clear();
         return reserved;
+    }
+
+    private boolean shouldMoveBeforeSplit(TrackedRange range, int boundCount) {
+        return directory.getNodes().size() >= MIN_SPREADING_NODE_COUNT
+                && range.info.load().storedBytes() <= MAX_EMPTY_BYTES
+                && mayBePlaced(range)
+                && (range.info.getVoterNodeIds().contains(environment.nodeId())
+                        || boundCount + ranges.countUnplacedRanges(range.getLeaderNodeId())
+                                > MAX_UNPLACED_RANGES_PER_LEADER);
+    }
+
+    private boolean mayBePlaced(TrackedRange range) {
+        return !range.wasPlaced && environment.loop().getNanoTime() - range.pinnedUntilNanos >= 0;
     }
 
     boolean splitRange(AdminCommand.Split command) {
@@ -141,7 +171,7 @@ final class RangeCommands {
         return false;
     }
 
-    boolean prepareImport(ImportGrid grid) {
+    boolean prepareImport(PendingCommand pending, ImportGrid grid) {
         long now = environment.loop().getNanoTime();
         boolean isPrepared = true;
         for (Route route : directory.getRoutes().getRoutes(grid.interval())) {
@@ -149,18 +179,21 @@ final class RangeCommands {
             TrackedRange range = ranges.findCurrent(route);
             if (!bounds.isEmpty() || range == null) {
                 requireBounds(route, bounds);
+                importedRangeIds.add(route.getRangeId());
                 isPrepared = false;
             } else if (range.info.load().storedBytes() <= MAX_EMPTY_BYTES) {
                 range.plannedBytes = grid.getPlannedBytes(route.getInterval());
                 range.announcedAtNanos = now;
-                range.awaitsPlacement = !range.wasPlaced && now - range.pinnedUntilNanos >= 0;
+                range.awaitsPlacement = mayBePlaced(range);
                 isPrepared &= !range.awaitsPlacement && range.assignment == null;
             }
         }
-        if (!isPrepared) {
-            importQuietEndNanos = now + IMPORT_QUIET_NANOS;
+        if (isPrepared) {
+            lastPreparedNanos = now;
+            return true;
         }
-        return isPrepared;
+        importQuietEndNanos = now + IMPORT_QUIET_NANOS;
+        return Math.min(now - pending.startNanos, now - lastPreparedNanos) > IMPORT_STALL_NANOS;
     }
 
     private void requireBounds(Route route, List<Long> bounds) {

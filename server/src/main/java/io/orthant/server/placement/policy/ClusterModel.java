@@ -23,6 +23,9 @@ public final class ClusterModel {
     /** Applying this many pairs per second takes a few percent of a core; below it, write load hardly matters. */
     static final double SIGNIFICANT_WRITE_RATE = 50_000;
 
+    /** From this size on, reports and directory replies take much of a small machine, so the controller's gets no new replica. */
+    private static final int DEDICATED_CONTROLLER_NODE_COUNT = 256;
+
     final List<NodeModel> nodes = new ArrayList<>();
     final List<NodeModel> activeNodes = new ArrayList<>();
     final List<RangeModel> ranges = new ArrayList<>();
@@ -51,6 +54,9 @@ public final class ClusterModel {
             RangeModel range =
                     new RangeModel(facts, voters, Objects.requireNonNull(nodesById.get(facts.leaderNodeId())));
             ranges.add(range);
+            if (range.isSystem() && nodes.size() >= DEDICATED_CONTROLLER_NODE_COUNT) {
+                activeNodes.remove(range.leader);
+            }
             totalBytes += range.bytes;
             totalWriteRate += facts.writtenPairsPerSecond();
         }
