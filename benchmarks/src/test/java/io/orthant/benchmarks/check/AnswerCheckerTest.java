@@ -111,7 +111,7 @@ class AnswerCheckerTest {
         List<PendingAnswer> pending = stalledChecker.prepareAnswers(answers);
 
         assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / answers.size())
-                .isLessThan(inFlightCount * Integer.BYTES);
+                .isLessThan((long) inFlightCount * Integer.BYTES);
         assertThat(pending).allMatch(answer -> answer.fromSendIndex() == 0 && answer.toSendIndex() == inFlightCount);
     }
 

@@ -1,6 +1,5 @@
 package io.orthant.cli.command;
 
-import java.util.stream.Stream;
 import io.orthant.benchmarks.load.BenchmarkRun;
 import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.SaturationSearch;
@@ -18,16 +17,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that describe the load, and the run that they cause. */
 final class BenchRunOptions {
     @Option(
-            names = "--duration", split = ",",
+            names = "--duration",
+            split = ",",
             paramLabel = "SECONDS",
             description = "Of each measurement (default: 60). A list gives one measurement each.")
- List<Double> durationsSeconds = new ArrayList<>();
+    List<Double> durationsSeconds = new ArrayList<>();
 
     @Option(
             names = "--warm-up",
@@ -56,11 +57,19 @@ final class BenchRunOptions {
     @Option(names = "--burst", description = "Adds this many simultaneous counts every 10 s.")
     int burstSize;
 
-    @Option(names = "--exports", split = ",", paramLabel = "COUNT", description = "Adds this many concurrent exports of half of all users. A list gives one measurement each.")
-List<Integer> exportCounts = new ArrayList<>();
+    @Option(
+            names = "--exports",
+            split = ",",
+            paramLabel = "COUNT",
+            description = "Adds this many concurrent exports of half of all users. A list gives one measurement each.")
+    List<Integer> exportCounts = new ArrayList<>();
 
-@Option(names = "--stalled-exports", split = ",", paramLabel = "COUNT", description = "How many of the exports stop reading until the end. A list gives one measurement each.")
-List<Integer> stalledExportCounts = new ArrayList<>();
+    @Option(
+            names = "--stalled-exports",
+            split = ",",
+            paramLabel = "COUNT",
+            description = "How many of the exports stop reading until the end. A list gives one measurement each.")
+    List<Integer> stalledExportCounts = new ArrayList<>();
 
     @Option(
             names = "--saturate",
@@ -85,10 +94,19 @@ List<Integer> stalledExportCounts = new ArrayList<>();
             double defaultCountsPerSecond,
             PrintWriter output)
             throws IOException {
-        int stepCount = Stream.of(durationsSeconds, countRates, updateRates, exportCounts, stalledExportCounts).mapToInt(List::size).reduce(1, Math::max);
-List<LoadSettings> steps = IntStream.range(0, stepCount).mapToObj(index -> new LoadSettings(warmUpSeconds, getStepValue(durationsSeconds, index, 60.0),
-getStepValue(countRates, index, defaultCountsPerSecond), getStepValue(updateRates, index, LoadSettings.REFERENCE_UPDATES_PER_SECOND), connectionCount, burstSize,
-getStepValue(exportCounts, index, 0), getStepValue(stalledExportCounts, index, 0)))
+        int stepCount = Stream.of(durationsSeconds, countRates, updateRates, exportCounts, stalledExportCounts)
+                .mapToInt(List::size)
+                .reduce(1, Math::max);
+        List<LoadSettings> steps = IntStream.range(0, stepCount)
+                .mapToObj(index -> new LoadSettings(
+                        warmUpSeconds,
+                        getStepValue(durationsSeconds, index, 60.0),
+                        getStepValue(countRates, index, defaultCountsPerSecond),
+                        getStepValue(updateRates, index, LoadSettings.REFERENCE_UPDATES_PER_SECOND),
+                        connectionCount,
+                        burstSize,
+                        getStepValue(exportCounts, index, 0),
+                        getStepValue(stalledExportCounts, index, 0)))
                 .toList();
         if (saturatedKind != null && steps.size() > 1) {
             throw new IllegalArgumentException("--saturate needs one initial rate, but got " + steps.size());
@@ -108,19 +126,21 @@ getStepValue(exportCounts, index, 0), getStepValue(stalledExportCounts, index, 0
             firstClientOutput.printf(Locale.ROOT, "%nsaturation: %.0f per second%n", rate);
         }
         // The check of a large run takes minutes, and the latencies must outlive its failure.
-writeResult(run.getUncheckedResult(), group);
-BenchmarkResult result = run.checkAnswers();
-report.printCheck(result.check());
-writeResult(result, group);
+        writeResult(run.getUncheckedResult(), group);
+        BenchmarkResult result = run.checkAnswers();
+        report.printCheck(result.check());
+        writeResult(result, group);
         return result.check().wrongCount() == 0 ? 0 : 1;
     }
 
     private void writeResult(BenchmarkResult result, ClientGroup group) throws IOException {
-if (outputFile != null && group.isFirst()) { result.writeFile(outputFile); }
-}
+        if (outputFile != null && group.isFirst()) {
+            result.writeFile(outputFile);
+        }
+    }
 
-/** The last value of a list also applies to all later measurements. */
-private static <T> T getStepValue(List<T> values, int index, T defaultValue) {
-return values.isEmpty() ? defaultValue : values.get(Math.min(index, values.size() - 1));
-}
+    /** The last value of a list also applies to all later measurements. */
+    private static <T> T getStepValue(List<T> values, int index, T defaultValue) {
+        return values.isEmpty() ? defaultValue : values.get(Math.min(index, values.size() - 1));
+    }
 }

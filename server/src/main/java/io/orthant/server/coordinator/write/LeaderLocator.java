@@ -151,7 +151,10 @@ final class LeaderLocator {
         loop.schedule(periodNanos - Math.floorMod(loop.getNanoTime(), periodNanos), () -> {
             if (search.isActive) {
                 runRound(search);
-                search.runWaiters();
+                // Earlier rounds change nothing for a waiter, and a relay has thousands during an election.
+                if (search.round >= UNREACHABLE_LEADER_ROUND_COUNT) {
+                    search.runWaiters();
+                }
             }
         });
     }
@@ -181,7 +184,7 @@ final class LeaderLocator {
             this.firstId = firstId;
         }
 
-        /** Runs {@code waiter} when the search ends or its next round starts. */
+        /** Runs {@code waiter} when the search ends, or after each round once it has lasted longer than an election. */
         void awaitNextRound(Runnable waiter) {
             lastUsedRound = round;
             waiters.add(waiter);

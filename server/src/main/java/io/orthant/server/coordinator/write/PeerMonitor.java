@@ -24,6 +24,7 @@ final class PeerMonitor {
     private final EventLoop loop;
     private final Transport transport;
     private final Map<String, Silence> silentNodes = new HashMap<>();
+    private final Map<String, Long> lastMessageNanosByNodeId = new HashMap<>();
 
     PeerMonitor(EventLoop loop, Transport transport) {
         this.loop = loop;
@@ -32,12 +33,25 @@ final class PeerMonitor {
 
     void recordMessage(String nodeId) {
         silentNodes.remove(nodeId);
+        lastMessageNanosByNodeId.put(nodeId, loop.getNanoTime());
     }
 
     void suspectNode(String nodeId) {
         long now = loop.getNanoTime();
         Silence silence = silentNodes.get(nodeId);
         silentNodes.put(nodeId, new Silence(now - LOST_NANOS, silence == null ? now : silence.nextPingNanos()));
+    }
+
+    /**
+     * Pings a node that owes a reply, unless it has sent something in the later half of {@code requestAgeNanos}. During an
+     * election every entry node waits for the same relays, so pings at a fixed rate would overload them.
+     */
+    void pingLateNode(String nodeId, long requestAgeNanos) {
+        Long lastMessageNanos = lastMessageNanosByNodeId.get(nodeId);
+        if (lastMessageNanos == null
+                || loop.getNanoTime() - lastMessageNanos >= Math.min(requestAgeNanos / 2, LOST_NANOS)) {
+            pingNode(nodeId);
+        }
     }
 
     /** Sends a ping, at most one per timeout. The node is suspected unless it sends something in time. */

@@ -3,9 +3,13 @@ package io.orthant.server.coordinator.write;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.RoleEligibility;
 import io.orthant.server.placement.Route;
+import io.orthant.server.placement.policy.CellRole;
 import io.orthant.server.placement.policy.NodeCells;
+import io.orthant.server.runtime.EventLoop;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,21 +23,18 @@ final class RelaySelector {
     /** Below this size a direct fan-out takes at most 3 ms, about what the extra hop would cost. */
     static final int DEFAULT_MINIMUM_NODE_COUNT = 32;
 
-    /** The middle of a cell, because the nodes at its ends coordinate counts. */
-    private static final int FIRST_CANDIDATE_INDEX = NodeCells.DEFAULT_MIN_SIZE / 2;
-
-    /** One node of each zone is tried before the entry node coordinates a part. */
-    private static final int CANDIDATE_COUNT = 3;
-
     private final ClusterView view;
     private final PeerMonitor peers;
+    private final RoleEligibility eligibility;
     private final int minimumNodeCount;
     private List<NodeInfo> nodes = List.of();
     private NodeCells cells;
+    private List<List<String>> candidatesByCellIndex = List.of();
 
-    RelaySelector(ClusterView view, PeerMonitor peers, int minimumNodeCount) {
+    RelaySelector(EventLoop loop, ClusterView view, PeerMonitor peers, int minimumNodeCount) {
         this.view = view;
         this.peers = peers;
+        eligibility = new RoleEligibility(loop, view);
         this.minimumNodeCount = minimumNodeCount;
         cells = createCells();
     }
@@ -46,6 +47,12 @@ final class RelaySelector {
         if (!nodes.equals(view.getNodes())) {
             nodes = view.getNodes();
             cells = createCells();
+            // One node of each zone is tried before the entry node coordinates a part.
+            candidatesByCellIndex = IntStream.range(0, cells.getCells().size())
+                    .mapToObj(index -> CellRole.RELAY.listCandidates(cells, index).stream()
+                            .limit(CellRole.OWN_CANDIDATE_COUNT)
+                            .toList())
+                    .toList();
         }
         return true;
     }
@@ -53,16 +60,14 @@ final class RelaySelector {
     /** Returns the first candidate in the leader's cell that seems alive, or null if there is none. */
     @Nullable
     String selectRelay(Route route) {
-        List<String> cell = cells.getCells().get(cells.getCellIndex(route.getPreferredNodeId()));
         boolean isSubstitute = false;
-        for (int offset = 0; offset < CANDIDATE_COUNT; offset++) {
-            NodeInfo node = view.findNode(cell.get((FIRST_CANDIDATE_INDEX + offset) % cell.size()));
-            if (node != null && node.state().isRunning()) {
+        for (String candidate : candidatesByCellIndex.get(cells.getCellIndex(route.getPreferredNodeId()))) {
+            if (eligibility.isEligible(candidate)) {
                 // A substitute that is late too points to load, which each further relay would increase.
-                if (!(isSubstitute ? peers.isLost(node.nodeId()) : peers.isSuspected(node.nodeId()))) {
-                    return node.nodeId();
+                if (!(isSubstitute ? peers.isLost(candidate) : peers.isSuspected(candidate))) {
+                    return candidate;
                 }
-                peers.pingNode(node.nodeId());
+                peers.pingNode(candidate);
                 isSubstitute = true;
             }
         }

@@ -41,6 +41,9 @@ final class WriteDispatcher {
     /** How often a request looks for late replies; most requests finish before the first check. */
     private static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(35);
 
+    /** For a request that only waits for leaders. A relay holds thousands of them during an election. */
+    private static final long WAITING_CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(140);
+
     /** Above a relay's pause plus a commit, so that a healthy relay is rarely pinged. */
     private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(60);
 
@@ -49,6 +52,9 @@ final class WriteDispatcher {
 
     /** Covers a message that was lost without a disconnect. Doubles with each unanswered attempt. */
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(1000);
+
+    /** Longer than an election, which a relay waits out by itself. A copy would only double the parts that it holds. */
+    private static final long RELAYED_RESEND_NANOS = MILLISECONDS.toNanos(2000);
 
     /** Large parts get extra time before a resend, as if they were replicated at 1 MB/s. */
     private static final long RESEND_NANOS_PER_BYTE = 1000;
@@ -84,7 +90,7 @@ final class WriteDispatcher {
         this.view = view;
         peers = new PeerMonitor(loop, transport);
         locator = new LeaderLocator(environment, transport, view, peers);
-        relays = new RelaySelector(view, peers, relayNodeCount);
+        relays = new RelaySelector(loop, view, peers, relayNodeCount);
         Workers workers = environment.workers();
         leaderSender =
                 new FrameSender(environment, transport, Pacing.forWriteFrames(workers), this::handleUnsentAttempt);
@@ -335,7 +341,8 @@ final class WriteDispatcher {
     }
 
     private void scheduleCheck(WriteRequest request) {
-        long delayNanos = Math.clamp(request.deadlineNanos - loop.getNanoTime(), 0, CHECK_PERIOD_NANOS);
+        long periodNanos = request.isWaitingForLeaders() ? WAITING_CHECK_PERIOD_NANOS : CHECK_PERIOD_NANOS;
+        long delayNanos = Math.clamp(request.deadlineNanos - loop.getNanoTime(), 0, periodNanos);
         request.checkTimer = loop.schedule(delayNanos, () -> {
             long now = loop.getNanoTime();
             for (WritePart part : request.copyOpenParts()) {
@@ -352,11 +359,12 @@ final class WriteDispatcher {
     }
 
     private void checkAttempt(WritePart part, Attempt attempt, long ageNanos) {
-        long resendNanos = (RESEND_NANOS + part.getByteCount() * RESEND_NANOS_PER_BYTE)
+        long resendNanos = ((attempt.isRelayed() ? RELAYED_RESEND_NANOS : RESEND_NANOS)
+                        + part.getByteCount() * RESEND_NANOS_PER_BYTE)
                 << Math.min(part.unansweredAttemptCount - 1, MAX_BACKOFF_EXPONENT);
         if (attempt.isRelayed()) {
             if (ageNanos > LATE_RELAY_NANOS) {
-                peers.pingNode(attempt.nodeId());
+                peers.pingLateNode(attempt.nodeId(), ageNanos);
             }
             boolean isReplaced = peers.isSuspected(attempt.nodeId())
                     && !(part.usesCellRelay

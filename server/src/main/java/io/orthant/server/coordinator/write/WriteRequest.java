@@ -40,6 +40,7 @@ final class WriteRequest {
         this.producerId = write.producerId();
         this.sequence = write.sequence();
         this.hopCount = hopCount;
+
         this.deadlineNanos = deadlineNanos;
         this.relayDeadlineNanos = deadlineNanos - (deadlineNanos - startNanos) / 10;
         this.callback = callback;
@@ -57,6 +58,10 @@ final class WriteRequest {
 
     boolean hasOpenParts() {
         return !openParts.isEmpty();
+    }
+
+    boolean isWaitingForLeaders() {
+        return openParts.stream().allMatch(part -> part.probeRoundCount > 0);
     }
 
     boolean isOpen(WritePart part) {

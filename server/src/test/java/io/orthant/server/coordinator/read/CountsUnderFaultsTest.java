@@ -14,10 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Counts while updates stream in and one node fails. Latencies are in simulated time, so they are deterministic. */
@@ -43,6 +43,13 @@ class CountsUnderFaultsTest {
 
     static Stream<FanOut> listFanOuts() {
         return Stream.of(FanOut.DEFAULT, FanOut.FORWARD_TREE);
+    }
+
+    /** Every node, so that the root and the aggregators are among them. */
+    static Stream<Arguments> listNodeFaults() {
+        return Stream.of(Fault.PAUSE, Fault.KILL, Fault.SLOW_NETWORK)
+                .flatMap(fault ->
+                        IntStream.rangeClosed(1, CLUSTER_SIZE).mapToObj(number -> Arguments.of(fault, "n" + number)));
     }
 
     static Stream<Arguments> listFaults() {
@@ -82,9 +89,8 @@ class CountsUnderFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"PAUSE, n2", "PAUSE, n3", "KILL, n2", "KILL, n3", "SLOW_NETWORK, n2", "SLOW_NETWORK, n3"})
+    @MethodSource("listNodeFaults")
     void failedDelegateIsHedged(Fault fault, String nodeId) {
-        // n2 is an aggregator, and n3 is the node to which all others forward.
         startCluster(3, FanOut.FORWARD_TREE);
         checkFault(fault, cluster.getNode(nodeId));
     }

@@ -97,7 +97,7 @@ class FanOutTrafficTest {
 
     /** Tag {@code a} has one user in each range. */
     private static ReadCluster createLoadedCluster() {
-        ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, FanOut.DEFAULT, true);
+        ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, FanOut.DEFAULT, true, 0);
         Simulation simulation = cluster.simulation;
         simulation.awaitResult(cluster.nodes
                 .getFirst()

@@ -52,12 +52,15 @@ final class ReadCluster {
     private final FanOut fanOut;
 
     private final boolean isAutomatic;
+    private final int zoneCount;
 
     ReadCluster(long seed, int nodeCount, FanOut fanOut) {
-        this(seed, nodeCount, fanOut, false);
+        this(seed, nodeCount, fanOut, false, 0);
     }
 
-    ReadCluster(long seed, int nodeCount, FanOut fanOut, boolean isAutomatic) {
+    /** A {@code zoneCount} of 0 gives the nodes no zone. */
+    ReadCluster(long seed, int nodeCount, FanOut fanOut, boolean isAutomatic, int zoneCount) {
+        this.zoneCount = zoneCount;
         this.fanOut = fanOut;
         this.isAutomatic = isAutomatic;
         simulation = new Simulation(seed, CODEC);
@@ -101,6 +104,10 @@ final class ReadCluster {
         return nodes.get(Integer.parseInt(nodeId.substring(1)) - 1);
     }
 
+    String getZone(String nodeId) {
+        return zoneCount == 0 ? "" : "z" + Integer.parseInt(nodeId.substring(1)) % zoneCount;
+    }
+
     TestNode getNodeExcept(Collection<String> nodeIds) {
         return nodes.stream()
                 .filter(node -> !nodeIds.contains(node.getNodeId()))
@@ -132,7 +139,7 @@ final class ReadCluster {
         PlacementOptions options = new PlacementOptions(
                 machine.getAddress(),
                 "http://" + machine.getNodeId(),
-                "",
+                getZone(machine.getNodeId()),
                 List.of(seed),
                 PlacementOptions.DEFAULT_RANGE_BYTES,
                 isAutomatic);

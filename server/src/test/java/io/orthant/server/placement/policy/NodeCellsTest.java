@@ -3,6 +3,7 @@ package io.orthant.server.placement.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.placement.policy.NodeFacts.Condition;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,5 +47,24 @@ class NodeCellsTest {
 
         assertThat(cluster.getSingleCellShare()).isGreaterThan(0.9);
         assertThat(cluster.getByteImbalance()).isLessThan(1.35);
+    }
+
+    @Test
+    void rolesShareNoCandidateAndSpreadOverTheZones() {
+        ModelCluster cluster = new ModelCluster().addNodes(201, 3);
+        NodeCells cells = cluster.createCells();
+        List<String> allCandidates = new ArrayList<>();
+        for (CellRole role : CellRole.values()) {
+            List<String> usualZones = new ArrayList<>();
+            for (int cellIndex = 0; cellIndex < cells.getCells().size(); cellIndex++) {
+                List<String> candidates =
+                        role.listCandidates(cells, cellIndex).subList(0, CellRole.OWN_CANDIDATE_COUNT);
+                assertThat(candidates).map(cluster::getZone).doesNotHaveDuplicates();
+                allCandidates.addAll(candidates);
+                usualZones.add(cluster.getZone(candidates.getFirst()));
+            }
+            assertThat(usualZones.subList(0, 3)).doesNotHaveDuplicates();
+        }
+        assertThat(allCandidates).doesNotHaveDuplicates();
     }
 }

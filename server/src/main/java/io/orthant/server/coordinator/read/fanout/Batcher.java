@@ -45,7 +45,7 @@ final class Batcher {
 
         /** Returns the number of messages that delay the next flush. */
         int flush() {
-            boolean isHeld = burstGate.isInBurst() && queries.size() < MAX_BATCH_SIZE;
+            boolean isHeld = isInBurst() && queries.size() < MAX_BATCH_SIZE;
             if (!hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
                 return 0;
             }
@@ -72,7 +72,7 @@ final class Batcher {
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
             }
-            Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), burstGate::isInBurst);
+            Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), Batcher.this::isInBurst);
             batch.setCompletionListener(() -> unfinishedCount--);
             int messageCount = batchStarter.applyAsInt(batch);
             return messageCount > maxUnpacedMessageCount
@@ -92,20 +92,25 @@ final class Batcher {
     private final EventLoop loop;
     private final Pacing pacing;
     private final BurstGate burstGate;
+    private final boolean isEntry;
     private final int maxInFlightCount;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
 
     /**
+     * @param isEntry whether queries come from clients. At a delegate, every late node would look like a burst, and a burst
+     *     suspends hedging
      * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
      * @param batchStarter returns the number of messages that it has sent
      */
     Batcher(
             Environment environment,
+            boolean isEntry,
             int maxInFlightCount,
             int maxUnpacedMessageCount,
             ToIntFunction<Batch> batchStarter) {
+        this.isEntry = isEntry;
         this.maxInFlightCount = maxInFlightCount;
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
@@ -113,7 +118,7 @@ final class Batcher {
         this.batchStarter = batchStarter;
         burstGate = new BurstGate(loop, () -> {
             for (ScopeQueue queue : queuesByScope.values()) {
-                queue.hasExtraSlot = true;
+                queue.hasExtraSlot = isEntry;
                 queue.pacer.requestFlush();
             }
         });
@@ -125,5 +130,9 @@ final class Batcher {
         queue.queries.add(query);
         burstGate.recordArrival();
         queue.pacer.requestFlush();
+    }
+
+    private boolean isInBurst() {
+        return isEntry && burstGate.isInBurst();
     }
 }

@@ -22,6 +22,9 @@ final class DelegateService {
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A substitute gets about a hundredth of the target rate, to stay compiled. */
+    private static final double MIN_MEASURED_WIDTH = 0.1;
+
     /** Two seconds of queries at the saturation rate of the largest profile (I8). */
     private static final int MAX_QUERY_COUNT = 16_384;
 
@@ -79,8 +82,8 @@ final class DelegateService {
             return;
         }
         double neededWidth = windowWidthSum * 1e9 / elapsedNanos / targetRequestsPerSecond;
-        if (elapsedNanos > 4 * RATE_WINDOW_NANOS) {
-            // This node has just become a delegate, and has no measurement yet.
+        if (neededWidth < MIN_MEASURED_WIDTH) {
+            // This node is a substitute or has just become a delegate, and has no measurement yet.
             suggestedWidth = senderWidth;
         } else if (neededWidth > suggestedWidth || neededWidth < 0.7 * (suggestedWidth - 1)) {
             suggestedWidth =

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
@@ -9,16 +10,24 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.Ticker;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.RoleEligibility;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One level of delegation: either whole batches to a few roots, or their slices to one aggregator each. */
 final class Delegator {
-    /** Behind the aggregator of counts and its first substitutes, so that bulk work does not delay their loops. */
-    private static final int BULK_DELEGATE_INDEX = 3;
+    /** Per usual delegate. It gives the substitutes about ten requests per second, for at most 1% more evaluations. */
+    private static final int JOBS_PER_WARM_UP = 100;
+
+    /** Bounds the frames that a substitute aggregator adds, whose rounds cost as many as the usual one's. */
+    private static final long MIN_WARM_UP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     final String nodeId;
     final EventLoop loop;
@@ -32,6 +41,12 @@ final class Delegator {
     private final ClusterView view;
     private final QuorumReader reader;
     private final Slicer slicer;
+    private final RoleEligibility eligibility;
+    private final RpcClient rpc;
+    private final DelegateHedgeRule hedgeRule;
+    private final RandomGenerator random;
+    private final int senderHash;
+    private long nextWarmUpNanos;
 
     /** A batch that involves few nodes goes to {@code reader} instead. */
     Delegator(
@@ -46,43 +61,79 @@ final class Delegator {
         nodeId = environment.nodeId();
         loop = environment.loop();
         ticker = rpc.getTicker();
-        hedgePolicy = new HedgePolicy(rpc, environment.metrics());
+        this.rpc = rpc;
+        eligibility = new RoleEligibility(loop, view);
+        random = environment.random();
+        senderHash = new SplittableRandom(nodeId.hashCode()).nextInt();
+        nextWarmUpNanos = loop.getNanoTime();
+        hedgeRule = new DelegateHedgeRule(rpc.getDetector());
+        hedgePolicy = new HedgePolicy(rpc, hedgeRule, environment.metrics());
         this.role = role;
-        slicer = new Slicer(loop, view, fanOut, role == DelegateRole.ROOT);
+        slicer = new Slicer(loop, view, fanOut, role);
     }
 
     /** Returns the number of messages sent. */
     int startBatch(Batch batch) {
         Scope scope = batch.getScope();
         List<Slicer.Slice> slices = scope.intervals().isEmpty() ? List.of() : slicer.getSlices(scope.getBounds());
-        return slices.isEmpty() ? reader.startBatch(batch) : new DelegatedRound(this, batch, slices).start();
+        if (slices.isEmpty()) {
+            return reader.startBatch(batch);
+        }
+        int messageCount = new DelegatedRound(this, batch, slices).start();
+        if (role != DelegateRole.BULK_AGGREGATOR
+                && loop.getNanoTime() - nextWarmUpNanos >= 0
+                && random.nextInt(JOBS_PER_WARM_UP * width) < batch.getJobs().size()) {
+            nextWarmUpNanos = loop.getNanoTime() + MIN_WARM_UP_GAP_NANOS;
+            slices.forEach(slice -> warmUpSubstitute(slice, batch));
+        }
+        return messageCount;
     }
 
+    /** Returns this node if no candidate is left. */
     String chooseDelegate(Slicer.Slice slice, List<String> triedNodeIds) {
         String usualNodeId = getUsualDelegate(slice);
-        return findDelegate(
-                slice,
-                candidate -> !triedNodeIds.contains(candidate)
-                        && !hedgePolicy.isDelegateUnresponsive(candidate, !candidate.equals(usualNodeId)));
+        Predicate<String> isUsable = candidate -> !triedNodeIds.contains(candidate)
+                && !hedgeRule.isUnresponsive(candidate, !candidate.equals(usualNodeId), hedgePolicy.getTypicalNanos());
+        return Objects.requireNonNullElse(findDelegate(slice, isUsable), nodeId);
     }
 
     String getUsualDelegate(Slicer.Slice slice) {
-        return findDelegate(slice, _ -> true);
+        return Objects.requireNonNullElse(findDelegate(slice, _ -> true), nodeId);
     }
 
-    /** Senders spread over the first {@link #width} delegates of the slice, and the later ones are their substitutes. */
-    private String findDelegate(Slicer.Slice slice, Predicate<String> isUsable) {
-        List<String> nodeIds = slice.delegateNodeIds();
-        int firstIndex = Math.floorMod(new SplittableRandom(nodeId.hashCode()).nextInt(), width)
-                + (role == DelegateRole.BULK_AGGREGATOR ? BULK_DELEGATE_INDEX : 0);
-        for (int offset = 0; offset < nodeIds.size(); offset++) {
-            String candidate = nodeIds.get((firstIndex + offset) % nodeIds.size());
-            NodeInfo node = view.findNode(candidate);
-            if (node != null && node.state().isRunning() && isUsable.test(candidate)) {
+    /**
+     * Sends the first substitute a copy of one job, and ignores the result. That keeps its code compiled, its connections open
+     * and its estimates of the replicas current. See journal/zone-loss.md.
+     */
+    private void warmUpSubstitute(Slicer.Slice slice, Batch batch) {
+        String usualNodeId = getUsualDelegate(slice);
+        String substituteNodeId = findDelegate(slice, candidate -> !candidate.equals(usualNodeId));
+        if (substituteNodeId != null) {
+            Request request = new Request.Delegate(List.of(batch.getJobs().getFirst()), slice.scope(), role, width);
+            rpc.sendRequest(substituteNodeId, request, nextWarmUpNanos, _ -> {});
+        }
+    }
 
-                return candidate;
+    /**
+     * Senders spread over the first {@link #width} delegates of the slice. Substitutes are the later ones, so that no delegate
+     * gets the load of two, and if possible in another zone.
+     */
+    private @Nullable String findDelegate(Slicer.Slice slice, Predicate<String> isUsable) {
+        List<String> nodeIds = slice.delegateNodeIds();
+        NodeInfo assigned = view.findNode(nodeIds.get(Math.floorMod(senderHash, width) % nodeIds.size()));
+        if (assigned != null && eligibility.isEligible(assigned.nodeId()) && isUsable.test(assigned.nodeId())) {
+            return assigned.nodeId();
+        }
+        String sameZoneNodeId = null;
+        for (int offset = 0; offset < nodeIds.size(); offset++) {
+            NodeInfo node = view.findNode(nodeIds.get((width + offset) % nodeIds.size()));
+            if (node != null && eligibility.isEligible(node.nodeId()) && isUsable.test(node.nodeId())) {
+                if (assigned == null || node.zone().isEmpty() || !node.zone().equals(assigned.zone())) {
+                    return node.nodeId();
+                }
+                sameZoneNodeId = Objects.requireNonNullElse(sameZoneNodeId, node.nodeId());
             }
         }
-        return nodeId;
+        return sameZoneNodeId;
     }
 }

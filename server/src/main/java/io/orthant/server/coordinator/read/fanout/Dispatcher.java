@@ -31,20 +31,21 @@ public final class Dispatcher {
         Delegator tree = new Delegator(environment, view, rpc, reader, DelegateRole.AGGREGATOR, fanOut);
         bulkTree = new Delegator(environment, view, rpc, reader, DelegateRole.BULK_AGGREGATOR, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
-        entryBatcher =
-                new Batcher(environment, MAX_BATCHES_IN_FLIGHT, fanOut.maxDirectNodeCount(), forwarder::startBatch);
+        entryBatcher = new Batcher(
+                environment, true, MAX_BATCHES_IN_FLIGHT, fanOut.maxDirectNodeCount(), forwarder::startBatch);
         // A root of few cells pauses as long as an aggregator, which could not use more frequent batches.
         forwardingService = new DelegateService(
                 environment,
                 view,
                 new Batcher(
                         environment,
+                        false,
                         MAX_ROOT_BATCHES_IN_FLIGHT,
                         0,
                         batch -> Math.max(tree.startBatch(batch), fanOut.minCellSize())));
         aggregatorService = new DelegateService(
-                environment, view, new Batcher(environment, MAX_BATCHES_IN_FLIGHT, 0, reader::startBatch));
-        bulkService = new DelegateService(environment, view, new Batcher(environment, 1, 0, reader::startBatch));
+                environment, view, new Batcher(environment, false, MAX_BATCHES_IN_FLIGHT, 0, reader::startBatch));
+        bulkService = new DelegateService(environment, view, new Batcher(environment, false, 1, 0, reader::startBatch));
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */

@@ -2,10 +2,12 @@ package io.orthant.server.coordinator.read.fanout;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
+import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.Route;
+import io.orthant.server.placement.policy.CellRole;
 import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayList;
@@ -26,9 +28,6 @@ final class Slicer {
     /** The list of nodes and the routes change rarely, and a stale result is still correct. */
     private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Roots are among this many last nodes of a cell, which are in different zones. */
-    private static final int ROOT_POSITION_COUNT = 3;
-
     /** {@code delegateNodeIds} is in order of preference. */
     record Slice(Scope scope, List<String> delegateNodeIds) {}
 
@@ -40,15 +39,15 @@ final class Slicer {
     private final EventLoop loop;
     private final ClusterView view;
     private final FanOut fanOut;
-    private final boolean isSingleSlice;
+    private final DelegateRole role;
     private @Nullable Layout cachedLayout;
     private @Nullable Roles cachedRoles;
 
-    Slicer(EventLoop loop, ClusterView view, FanOut fanOut, boolean isSingleSlice) {
+    Slicer(EventLoop loop, ClusterView view, FanOut fanOut, DelegateRole role) {
         this.loop = loop;
         this.view = view;
         this.fanOut = fanOut;
-        this.isSingleSlice = isSingleSlice;
+        this.role = role;
     }
 
     /** Returns no slices if {@code interval} should be read directly. */
@@ -70,7 +69,7 @@ final class Slicer {
             return List.of();
         }
         Roles roles = getRoles();
-        if (isSingleSlice) {
+        if (role == DelegateRole.ROOT) {
             return List.of(new Slice(Scope.of(interval), roles.rootNodeIds()));
         }
         Map<Integer, List<IdInterval>> piecesByCellIndex = new TreeMap<>();
@@ -83,11 +82,9 @@ final class Slicer {
                     .add(route.getInterval().intersect(interval));
         }
         List<Slice> slices = new ArrayList<>();
-        piecesByCellIndex.forEach((cellIndex, pieces) -> {
-            List<String> cell = roles.cells().getCells().get(cellIndex);
-            // The first node of the first cell usually runs the placement controller.
-            slices.add(new Slice(Scope.ofPieces(pieces), cell.subList(Math.min(1, cell.size() - 1), cell.size())));
-        });
+        CellRole cellRole = role == DelegateRole.AGGREGATOR ? CellRole.AGGREGATOR : CellRole.BULK_AGGREGATOR;
+        piecesByCellIndex.forEach((cellIndex, pieces) ->
+                slices.add(new Slice(Scope.ofPieces(pieces), cellRole.listCandidates(roles.cells(), cellIndex))));
         return slices;
     }
 
@@ -96,19 +93,19 @@ final class Slicer {
         Roles roles = cachedRoles;
         if (roles == null || !roles.nodes().equals(nodes)) {
             NodeCells cells = new NodeCells(nodes, NodeInfo::nodeId, NodeInfo::zone, fanOut.minCellSize());
-            roles = new Roles(nodes, cells, listRoots(cells.getCells()));
+            roles = new Roles(nodes, cells, listRoots(cells));
             cachedRoles = roles;
         }
         return roles;
     }
 
-    /** Consecutive roots are in different cells and zones, and are not the first choices for aggregators. */
-    private static List<String> listRoots(List<List<String>> cells) {
+    /** Consecutive roots are in different cells and zones. */
+    private static List<String> listRoots(NodeCells cells) {
         Set<String> nodeIds = new LinkedHashSet<>();
-        for (int pass = 0; pass < ROOT_POSITION_COUNT; pass++) {
-            for (int cellIndex = 0; cellIndex < cells.size(); cellIndex++) {
-                List<String> cell = cells.get(cellIndex);
-                nodeIds.add(cell.reversed().get((cellIndex + pass) % Math.min(ROOT_POSITION_COUNT, cell.size())));
+        for (int rank = 0; rank < CellRole.OWN_CANDIDATE_COUNT; rank++) {
+            for (int cellIndex = 0; cellIndex < cells.getCells().size(); cellIndex++) {
+                List<String> candidates = CellRole.ROOT.listCandidates(cells, cellIndex);
+                nodeIds.add(candidates.get(rank % candidates.size()));
             }
         }
         return List.copyOf(nodeIds);

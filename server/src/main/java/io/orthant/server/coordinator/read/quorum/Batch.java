@@ -56,7 +56,7 @@ public final class Batch {
     }
 
     /** Returns whether this coordinator is serving a burst, which may have begun after this batch. */
-    boolean isInBurst() {
+    public boolean isInBurst() {
         return isInBurst.getAsBoolean();
     }
 

@@ -16,10 +16,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides when the work of a late node is repeated elsewhere. A node is late relative to the others in the same round,
- * so a burst or an expensive query, which delays all of them, causes no hedge. See journal/hedging.md.
- */
+/** Times the requests of each round, applies a {@link HedgeRule} to them, and limits its hedges. See journal/hedging.md. */
 public final class HedgePolicy {
     /** Hedges add at most this share to the load of nodes that still respond, so they cannot feed an overload. */
     private static final double TOKENS_PER_REQUEST = 0.05;
@@ -32,27 +29,6 @@ public final class HedgePolicy {
     /** Covers the requests that are in flight to a node when it fails, several times over. */
     private static final double MAX_TOKENS = 16;
 
-    /** A silent node does no work, so hedging it needs no token. Under load, scheduling delays look like silence. */
-    private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(20);
-
-    private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
-
-    /** Above the scheduling delays of a busy node; in between, the limit grows with the latency of the whole cluster. */
-    private static final long MIN_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(30);
-
-    private static final long MAX_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
-
-    /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
-    private static final long SUBSTITUTE_SILENCE_NANOS = MILLISECONDS.toNanos(600);
-
-    /** Bulk work can wait, and its delegate may be accepting hundreds of connections. */
-    private static final long BULK_DELEGATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
-
-    private static final long PROBE_SLACK_NANOS = MILLISECONDS.toNanos(2);
-
-    /** A node that answers probes is hedged only this far behind three times the median: loads differ by 2x normally. */
-    private static final long STRAGGLER_SLACK_NANOS = MILLISECONDS.toNanos(20);
-
     /** The moving average of the rounds' medians follows a change of load within about this many rounds. */
     private static final int TYPICAL_SAMPLE_COUNT = 16;
 
@@ -61,14 +37,13 @@ public final class HedgePolicy {
         private final String nodeId;
         private final long sentNanos;
         private final boolean isExpensive;
-        private final boolean isDelegation;
+
         private RpcClient.@Nullable PendingCall call;
         private boolean isHedged;
         private boolean isSubstitute;
         private long responseNanos = -1;
 
-        private Attempt(String nodeId, long sentNanos, boolean isExpensive, boolean isDelegation) {
-            this.isDelegation = isDelegation;
+        private Attempt(String nodeId, long sentNanos, boolean isExpensive) {
             this.nodeId = nodeId;
             this.sentNanos = sentNanos;
             this.isExpensive = isExpensive;
@@ -77,6 +52,14 @@ public final class HedgePolicy {
         /** Records that the node replaces the usual delegate. */
         public void markAsSubstitute() {
             isSubstitute = true;
+        }
+
+        public boolean isSubstitute() {
+            return isSubstitute;
+        }
+
+        boolean isExpensive() {
+            return isExpensive;
         }
 
         public String getNodeId() {
@@ -108,8 +91,7 @@ public final class HedgePolicy {
 
         /** {@code isExpensive} says whether repeating {@code request} elsewhere repeats an evaluation. */
         public Attempt sendRequest(String nodeId, Request request, boolean isExpensive, Consumer<Response> callback) {
-            Attempt attempt =
-                    new Attempt(nodeId, ticker.getObservedNanos(), isExpensive, request instanceof Request.Delegate);
+            Attempt attempt = new Attempt(nodeId, ticker.getObservedNanos(), isExpensive);
             attempts.add(attempt);
             if (isExpensive) {
                 expensiveCount++;
@@ -176,7 +158,7 @@ public final class HedgePolicy {
                 if (attempt.call != null) {
                     attempt.call.cancel();
                     attempt.call = null;
-                    if (hasSucceeded && attempt.isHedged && isStraggler(attempt)) {
+                    if (hasSucceeded && attempt.isHedged && getTiming(attempt).isStraggler(batch)) {
                         detector.recordLostHedge(attempt.nodeId);
                     }
                 }
@@ -184,65 +166,31 @@ public final class HedgePolicy {
         }
 
         private boolean shouldHedge(Attempt attempt) {
-            if (attempt.isDelegation && batch.getMode().isBulk()) {
-                return detector.isProbeOverdue(attempt.nodeId, BULK_DELEGATE_TIMEOUT_NANOS);
-            }
-            long expectedNanos = getExpectedNanos();
-            // The loss of a zone can take most aggregators at once, and then no median comes.
-            long usualNanos = expectedNanos < 0 && attempt.isDelegation
-                    ? Math.max(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS)
-                    : expectedNanos;
-            if (!batch.isInBurst()
-                    && usualNanos >= 0
-                    && getAge(attempt) > usualNanos + usualNanos / 2 + PROBE_SLACK_NANOS) {
-                detector.probeLateNode(attempt.nodeId);
-            }
-            if (attempt.isDelegation) {
-                boolean isFarBehind =
-                        getAge(attempt) > 4 * Math.max(expectedNanos, typicalNanos) + MAX_DELEGATE_TIMEOUT_NANOS;
-                return isDelegateUnresponsive(attempt.nodeId, attempt.isSubstitute)
-                        || (isFarBehind && !attempt.isSubstitute && takeToken());
-            }
-            boolean isSuspected = detector.isSuspected(attempt.nodeId);
-            long silenceNanos = Math.clamp(2 * typicalNanos, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
-            if (isSuspected && (!attempt.isExpensive || detector.isSilent(attempt.nodeId, silenceNanos))) {
-                return true;
-            }
-            if (batch.isInBurst()) {
-                // The nodes that answered before the burst reached them make all others look late.
-                return false;
-            }
-            // A hedge takes about as long as a request usually does, so an earlier one would seldom finish first.
-            boolean isOverdue = getAge(attempt) > 2 * (expectedNanos >= 0 ? expectedNanos : typicalNanos);
-            return ((isSuspected && isOverdue) || isStraggler(attempt)) && (!attempt.isExpensive || takeToken());
+            return switch (rule.decideHedge(batch, attempt, getTiming(attempt))) {
+                case WAIT -> false;
+                case HEDGE -> true;
+                case HEDGE_WITH_TOKEN -> takeToken();
+            };
         }
 
-        /** Bulk work waits behind interactive work, so its delay says little about a node. */
-        private boolean isStraggler(Attempt attempt) {
-            return !batch.getMode().isBulk()
-                    && getExpectedNanos() >= 0
-                    && getAge(attempt) > 3 * getExpectedNanos() + STRAGGLER_SLACK_NANOS;
-        }
-
-        /** Returns -1 until half of the responses are in. A single request can only be compared with earlier rounds. */
-        private long getExpectedNanos() {
-            return medianNanos < 0 && expensiveCount == 1 ? typicalNanos : medianNanos;
-        }
-
-        private long getAge(Attempt attempt) {
-            return ticker.getObservedNanos() - attempt.sentNanos;
+        private HedgeRule.Timing getTiming(Attempt attempt) {
+            // A single request can only be compared with earlier rounds.
+            long expectedNanos = medianNanos < 0 && expensiveCount == 1 ? typicalNanos : medianNanos;
+            return new HedgeRule.Timing(ticker.getObservedNanos() - attempt.sentNanos, expectedNanos, typicalNanos);
         }
     }
 
     private final RpcClient rpc;
     private final Ticker ticker;
     private final FailureDetector detector;
+    private final HedgeRule rule;
     private final Counter hedgeCounter;
     private double tokens = MAX_TOKENS;
     private long typicalNanos;
     private int sampleCount;
 
-    public HedgePolicy(RpcClient rpc, MeterRegistry metrics) {
+    public HedgePolicy(RpcClient rpc, HedgeRule rule, MeterRegistry metrics) {
+        this.rule = rule;
         this.rpc = rpc;
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
@@ -253,16 +201,8 @@ public final class HedgePolicy {
         return new Attempts(batch);
     }
 
-    /**
-     * Returns whether a delegate should be replaced. A substitute starts its own rounds, which share no frame with the
-     * others, so replacing delegates that are merely late multiplies the messages that made them late. See
-     * journal/fan-out.md.
-     */
-    public boolean isDelegateUnresponsive(String nodeId, boolean isSubstitute) {
-        return isSubstitute
-                ? detector.isSuspected(nodeId) && detector.isSilent(nodeId, SUBSTITUTE_SILENCE_NANOS)
-                : detector.isProbeOverdue(
-                        nodeId, Math.clamp(typicalNanos, MIN_DELEGATE_TIMEOUT_NANOS, MAX_DELEGATE_TIMEOUT_NANOS));
+    public long getTypicalNanos() {
+        return typicalNanos;
     }
 
     private boolean takeToken() {

@@ -31,7 +31,7 @@ public record Query(
         /** Like {@link #BULK}, for a cheap job without a pin. In a large cluster it shares frames with others. */
         SHARED_BULK;
 
-        boolean isBulk() {
+        public boolean isBulk() {
             return this == BULK || this == SHARED_BULK;
         }
     }

@@ -33,10 +33,11 @@ public final class QuorumReader {
     public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, int maxDirectNodeCount) {
         this.maxDirectNodeCount = maxDirectNodeCount;
         this.view = view;
-        hedgePolicy = new HedgePolicy(rpc, environment.metrics());
+        hedgePolicy = new HedgePolicy(
+                rpc, new ReplicaHedgeRule(rpc.getDetector(), this::hasSpareCapacity), environment.metrics());
         loop = environment.loop();
         balancer = new EvaluatorBalancer(environment, rpc);
-        backlogs = new NodeBacklogs(balancer);
+        backlogs = new NodeBacklogs(environment.nodeId(), balancer, rpc.getDetector());
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");
@@ -48,6 +49,18 @@ public final class QuorumReader {
      */
     boolean seesBacklogs() {
         return view.getNodes().size() > maxDirectNodeCount;
+    }
+
+    boolean hasLongBacklog(String nodeId) {
+        return seesBacklogs() && backlogs.hasLongBacklog(nodeId, loop.getNanoTime());
+    }
+
+    boolean hasComparableBacklog(String nodeId, String lateNodeId) {
+        return seesBacklogs() && backlogs.hasComparableBacklog(nodeId, lateNodeId, loop.getNanoTime());
+    }
+
+    private boolean hasSpareCapacity() {
+        return seesBacklogs() && backlogs.hasSpareCapacity(loop.getNanoTime());
     }
 
     /** Starts a round for {@code batch}, and returns the number of messages that this took. */

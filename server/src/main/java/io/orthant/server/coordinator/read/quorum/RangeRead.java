@@ -127,7 +127,19 @@ final class RangeRead {
                 best = voter;
             }
         }
-        return best == null ? null : best.nodeId();
+        return best == null || isHedgeFutile(best.nodeId()) ? null : best.nodeId();
+    }
+
+    /** With two replicas left, both may have a backlog, and each would otherwise get the other's work on top. */
+    private boolean isHedgeFutile(String targetNodeId) {
+        for (Attempt attempt : evaluatorAttempts) {
+            if (attempt.isOpen()
+                    && !reader.detector.isSilent(attempt.getNodeId(), ReplicaHedgeRule.MIN_SILENCE_NANOS)
+                    && reader.hasComparableBacklog(targetNodeId, attempt.getNodeId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -195,7 +207,8 @@ final class RangeRead {
             case SUSPECTED -> 3;
             case STOPPED -> 6;
         };
-        return healthPenalty + 2 * getAttemptCount(voter.nodeId());
+        int backlogPenalty = reader.hasLongBacklog(voter.nodeId()) ? 1 : 0;
+        return healthPenalty + backlogPenalty + 2 * getAttemptCount(voter.nodeId());
     }
 
     private boolean isStopped(String nodeId) {

@@ -133,8 +133,12 @@ final class Round {
             finish(JobResult.Status.UNAVAILABLE, unavailable);
             return;
         }
-        if (lastPassNanos < 0 && batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
-            divertFromBusyNodes(assignments);
+        if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
+            if (lastPassNanos < 0) {
+                divertFromBusyNodes(assignments);
+            } else {
+                reserveRetries(assignments, now);
+            }
         }
         // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
         Map<String, FrameDraft> drafts = new LinkedHashMap<>();
@@ -161,6 +165,14 @@ final class Round {
                         usual.read(),
                         usual.piece(),
                         reservation.divertRange(usual.read().getRoute(), usual.evaluatorNodeId())));
+    }
+
+    private void reserveRetries(List<Assignment> assignments, long now) {
+        for (Assignment assignment : assignments) {
+            if (assignment.evaluatorNodeId() != null) {
+                reservation.addRetry(assignment.read().getRoute(), assignment.evaluatorNodeId(), now);
+            }
+        }
     }
 
     private void addTargets(Assignment assignment, Map<String, FrameDraft> drafts) {
@@ -202,10 +214,12 @@ final class Round {
     }
 
     private void handleResponse(String nodeId, FrameDraft draft, Response response) {
-        reservation.releaseShare(nodeId);
+        if (draft.hasEvaluator) {
+            reservation.releaseShare(nodeId);
+        }
         if (response instanceof Response.FrameResult result) {
             if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
-                reservation.recordCosts(result.evaluations());
+                reservation.recordCosts(nodeId, result.evaluations(), reader.loop.getNanoTime());
             }
             evidence.addReply(nodeId, result.attestations());
             reader.balancer.recordResult(nodeId, result);

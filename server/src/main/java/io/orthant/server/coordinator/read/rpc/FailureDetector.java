@@ -25,6 +25,8 @@ public final class FailureDetector {
 
     private static final long MIN_PROBE_GAP_NANOS = MILLISECONDS.toNanos(25);
 
+    private static final long MAX_PROBE_GAP_NANOS = MILLISECONDS.toNanos(500);
+
     /** A node that keeps replying is probed this rarely; its replies may still be late because its network is slow. */
     private static final long RESPONSIVE_PROBE_GAP_NANOS = MILLISECONDS.toNanos(250);
 
@@ -144,15 +146,23 @@ public final class FailureDetector {
     }
 
     /** Probes a node that is later than its peers. */
-    public void probeLateNode(String nodeId) {
-        sendProbe(nodeId, getPeer(nodeId), MIN_PROBE_GAP_NANOS);
+    public void probeLateNode(String nodeId, long requestAgeNanos) {
+        sendProbe(nodeId, getPeer(nodeId), getProbeGapNanos(requestAgeNanos));
     }
 
     /** Probes a node that has an old request, which may just be expensive. */
-    void probeBusyNode(String nodeId) {
+    void probeBusyNode(String nodeId, long requestAgeNanos) {
         Peer peer = getPeer(nodeId);
         boolean isResponsive = loop.getNanoTime() - peer.lastHeardNanos < MIN_PROBE_GAP_NANOS;
-        sendProbe(nodeId, peer, isResponsive ? RESPONSIVE_PROBE_GAP_NANOS : MIN_PROBE_GAP_NANOS);
+        sendProbe(
+                nodeId,
+                peer,
+                Math.max(getProbeGapNanos(requestAgeNanos), isResponsive ? RESPONSIVE_PROBE_GAP_NANOS : 0));
+    }
+
+    /** A stalled delegate has hundreds of callers, whose probes at a fixed rate would keep it stalled. */
+    private static long getProbeGapNanos(long requestAgeNanos) {
+        return Math.clamp(requestAgeNanos / 2, MIN_PROBE_GAP_NANOS, MAX_PROBE_GAP_NANOS);
     }
 
     /** Records that a hedge, though sent much later, finished before this node did. */

@@ -168,7 +168,7 @@ public final class RpcClient {
                 call.transmit();
             } else if (observedNanos - call.startNanos
                     >= (call.request instanceof Request.Delegate ? DELEGATE_PROBE_AGE_NANOS : PROBE_AGE_NANOS)) {
-                detector.probeBusyNode(call.nodeId);
+                detector.probeBusyNode(call.nodeId, observedNanos - call.startNanos);
             }
         }
         isPolling = !pendingCalls.isEmpty();

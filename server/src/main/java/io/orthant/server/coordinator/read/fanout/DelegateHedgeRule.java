@@ -1,0 +1,58 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orthant.server.coordinator.read.quorum.Batch;
+import io.orthant.server.coordinator.read.quorum.HedgePolicy;
+import io.orthant.server.coordinator.read.quorum.HedgeRule;
+import io.orthant.server.coordinator.read.rpc.FailureDetector;
+
+/**
+ * Replaces a delegate that does not answer probes. A substitute starts its own rounds, which share no frame with the others,
+ * so replacing delegates that are merely late multiplies the messages that made them late. See journal/fan-out.md.
+ */
+final class DelegateHedgeRule implements HedgeRule {
+    /** Above the scheduling delays of a busy node; in between, the timeout grows with the latency of the whole cluster. */
+    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(30);
+
+    private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+    /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
+    private static final long SUBSTITUTE_SILENCE_NANOS = MILLISECONDS.toNanos(600);
+
+    /** Bulk work can wait, and its delegate may be accepting hundreds of connections. */
+    private static final long BULK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+
+    private final FailureDetector detector;
+
+    DelegateHedgeRule(FailureDetector detector) {
+        this.detector = detector;
+    }
+
+    @Override
+    public Decision decideHedge(Batch batch, HedgePolicy.Attempt attempt, Timing timing) {
+        String nodeId = attempt.getNodeId();
+        if (batch.getMode().isBulk()) {
+            return detector.isProbeOverdue(nodeId, BULK_TIMEOUT_NANOS) ? Decision.HEDGE : Decision.WAIT;
+        }
+        // If most aggregators fail at once, no median comes.
+        long usualNanos =
+                timing.hasMedian() ? timing.expectedNanos() : Math.max(timing.typicalNanos(), MIN_TIMEOUT_NANOS);
+        if (!batch.isInBurst() && timing.isProbeDue(usualNanos)) {
+            detector.probeLateNode(nodeId, timing.ageNanos());
+        }
+        if (isUnresponsive(nodeId, attempt.isSubstitute(), timing.typicalNanos())) {
+            return Decision.HEDGE;
+        }
+        boolean isFarBehind =
+                timing.ageNanos() > 4 * Math.max(timing.expectedNanos(), timing.typicalNanos()) + MAX_TIMEOUT_NANOS;
+        return isFarBehind && !attempt.isSubstitute() ? Decision.HEDGE_WITH_TOKEN : Decision.WAIT;
+    }
+
+    boolean isUnresponsive(String nodeId, boolean isSubstitute, long typicalNanos) {
+        // isSuspected probes the node, which lets a silent substitute return.
+        return isSubstitute
+                ? detector.isSilent(nodeId, SUBSTITUTE_SILENCE_NANOS) && detector.isSuspected(nodeId)
+                : detector.isProbeOverdue(nodeId, Math.clamp(typicalNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS));
+    }
+}
