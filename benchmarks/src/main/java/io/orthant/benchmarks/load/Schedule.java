@@ -24,10 +24,12 @@ final class Schedule {
         return times.build().toArray();
     }
 
-    /** One burst in the middle of the warm-up opens the connections. */
+    /** The warm-up has bursts too, at least one, which open the connections and get their code paths compiled. */
     static long[] createBursts(LoadSettings settings) {
         LongStream.Builder times = LongStream.builder();
-        for (double seconds = -Math.min(settings.warmUpSeconds(), BURST_PERIOD_SECONDS) / 2;
+        double leadSeconds = Math.min(settings.warmUpSeconds(), BURST_PERIOD_SECONDS) / 2;
+        double earlierBurstCount = Math.floor((settings.warmUpSeconds() - 2 * leadSeconds) / BURST_PERIOD_SECONDS);
+        for (double seconds = -leadSeconds - earlierBurstCount * BURST_PERIOD_SECONDS;
                 seconds < settings.durationSeconds();
                 seconds += BURST_PERIOD_SECONDS) {
             for (int index = 0; index < settings.burstSize(); index++) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Evaluator {
     /** The plans of one shared pass. The lists and bitsets of more would no longer fit the L2 cache. */
-    private static final int MAX_SHARED_PLANS = 12;
+    public static final int MAX_SHARED_PLANS = 12;
 
     /** With longer spans, the plans of a shared pass would evict each other's bitsets from the L2 cache. */
     private static final int SHARED_SPAN_CHUNKS = 2;

@@ -57,6 +57,26 @@ final class ChunkTree {
         return memory.get(node + KIND) == ~0 ? node : 0;
     }
 
+    /**
+     * Descends from each of {@code nodes} toward its element of {@code chunkIndexes}, one level at a time, so that the
+     * cache misses overlap. The result means nothing, but must be consumed.
+     */
+    static int prefetchLogs(DeltaMemory memory, int[] nodes, long[] chunkIndexes) {
+        int kinds;
+        do {
+            for (int index = 0; index < nodes.length; index++) {
+                int kind = memory.get(nodes[index] + KIND);
+                // A log leads to address 0, which reads as zeros.
+                nodes[index] = memory.get(locateChild(nodes[index], chunkIndexes[index], ~kind) & kind >> 31);
+            }
+            kinds = 0;
+            for (int node : nodes) {
+                kinds |= memory.get(node + KIND);
+            }
+        } while (kinds < 0);
+        return kinds;
+    }
+
     /** Returns the log of the first chunk from {@code from} on, or 0. */
     static int findNextLog(DeltaMemory memory, int node, long from) {
         int kind = memory.get(node + KIND);

@@ -137,12 +137,22 @@ final class DeltaTags {
 
     /** Follows the pointers of all keys step by step, without branching on what it loads; the result means nothing. */
     int prefetch(TagKey[] keys) {
+        return prefetchRoots(keys, new int[keys.length]);
+    }
+
+    /** Like {@link #prefetch}, but continues to the log of each key's element of {@code chunkIndexes}. */
+    int prefetchLogs(TagKey[] keys, long[] chunkIndexes) {
+        int[] nodes = new int[keys.length];
+        return prefetchRoots(keys, nodes) + ChunkTree.prefetchLogs(memory, nodes, chunkIndexes);
+    }
+
+    /** Sets each of {@code addresses} to the probable root of its key. */
+    private int prefetchRoots(TagKey[] keys, int[] addresses) {
         long[] table = slots;
         int sum = 0;
         for (TagKey key : keys) {
             sum += (int) table[key.hash & (table.length - 1)];
         }
-        int[] addresses = new int[keys.length];
         for (int index = 0; index < keys.length; index++) {
             int hash = keys[index].hash;
             for (int probe = 0; probe < 3; probe++) {

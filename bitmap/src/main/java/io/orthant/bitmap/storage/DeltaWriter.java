@@ -39,6 +39,7 @@ final class DeltaWriter implements AutoCloseable {
         final TagCursor knownUsers = new TagCursor(scratch);
         final long[] words = new long[Bitsets.WORDS];
         final TagKey[] keys = new TagKey[PREFETCH_COUNT];
+        final long[] chunkIndexes = new long[PREFETCH_COUNT];
         final long[] deferredUserIds = new long[MAX_DEFERRED_COUNT];
 
         @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
@@ -92,8 +93,10 @@ final class DeltaWriter implements AutoCloseable {
             for (count = 0; count < keys.length && ahead.next(); count++) {
                 int offset = ahead.getTagOffset();
                 keys[count] = new TagKey(Arrays.copyOfRange(batch.getBytes(), offset, offset + ahead.getTagLength()));
+                IdSet.Cursor ids = ahead.getIds();
+                workspace.chunkIndexes[count] = ids.next() ? ids.getChunkIndex() : 0;
             }
-            workspace.prefetchSink += tags.prefetch(keys);
+            workspace.prefetchSink += tags.prefetchLogs(keys, workspace.chunkIndexes);
             for (int index = 0; index < count && update.next(); index++) {
                 applyUpdate(keys[index], update);
             }

@@ -31,12 +31,18 @@ public final class WorkerPools implements Workers, AutoCloseable {
 
     private final Map<Priority, ThreadPoolExecutor> pools = new EnumMap<>(Priority.class);
     private final int parallelism;
+    private final WorkerPinning pinning;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile boolean isClosed;
 
     public WorkerPools(int parallelism, MeterRegistry metrics, Consumer<Throwable> fatalErrorHandler) {
         this.parallelism = parallelism;
         this.fatalErrorHandler = fatalErrorHandler;
+        // The local cluster launcher sets these properties.
+        pinning = new WorkerPinning(
+                parallelism,
+                Integer.getInteger("orthant.localNodeIndex", 0),
+                Integer.getInteger("orthant.localNodeCount", 1));
         for (Priority priority : Priority.values()) {
             ThreadPoolExecutor pool = startPool(priority);
             pools.put(priority, pool);
@@ -51,9 +57,14 @@ public final class WorkerPools implements Workers, AutoCloseable {
 
     @Override
     public void execute(Priority priority, Runnable task) {
-        getPool(priority).execute(() -> {
+        ThreadPoolExecutor pool = getPool(priority);
+        long submitNanos = System.nanoTime();
+        pool.execute(() -> {
             try {
-                if (priority == Priority.BULK) {
+                if (priority == Priority.INTERACTIVE) {
+                    pinning.adjustAffinity(
+                            System.nanoTime() - submitNanos, !pool.getQueue().isEmpty());
+                } else if (priority == Priority.BULK) {
                     waitForInteractiveQueue();
                 }
                 if (!isClosed) {

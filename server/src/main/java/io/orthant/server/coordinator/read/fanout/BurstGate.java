@@ -19,7 +19,7 @@ final class BurstGate {
     private static final int AVERAGE_SAMPLE_COUNT = 512;
 
     /** Most simultaneous requests arrive within 20 ms, but the last ones compete with the evaluation of the first. */
-    static final long ARRIVAL_NANOS = MILLISECONDS.toNanos(48);
+    static final long ARRIVAL_NANOS = MILLISECONDS.toNanos(32);
 
     /** A longer backlog is an overload or a fault, which admission control and hedging handle. */
     static final long MAX_NANOS = MILLISECONDS.toNanos(200);
@@ -66,7 +66,7 @@ final class BurstGate {
     private void scheduleTick(long startNanos) {
         boolean isArriving = loop.getNanoTime() - startNanos < ARRIVAL_NANOS;
         loop.schedule(TICK_NANOS, () -> {
-            isInBurst = isArriving || (inFlightCount >= MIN_QUERY_COUNT && loop.getNanoTime() - startNanos < MAX_NANOS);
+            isInBurst = isArriving || (inFlightCount > 0 && loop.getNanoTime() - startNanos < MAX_NANOS);
             if (isInBurst) {
                 scheduleTick(startNanos);
             }

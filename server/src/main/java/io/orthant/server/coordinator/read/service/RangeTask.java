@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * it, so that under load the counts of many frames share one pass over the range.
  */
 final class RangeTask implements Runnable {
-    /** Keeps a task near 10 ms, so that the other ranges of its first frame do not wait long for it. */
-    private static final int MAX_JOB_COUNT = 64;
 
     private final WorkerLoad load;
     private final LocalReplica replica;
@@ -39,7 +37,7 @@ final class RangeTask implements Runnable {
     /** Adds a frame. The earlier frames move to its version, which is at least as fresh as theirs. */
     synchronized boolean tryJoin(FrameWork.Slot slot, ReadView newView, IdInterval newInterval) {
         if (view == null
-                || jobCount + slot.work().getJobCount() > MAX_JOB_COUNT
+                || jobCount + slot.work().getJobCount() > Evaluator.MAX_SHARED_PLANS
                 || !newInterval.equals(interval)
                 || newView.appliedIndex() < view.appliedIndex()
                 || newView.descriptor().getGeneration() != view.descriptor().getGeneration()) {

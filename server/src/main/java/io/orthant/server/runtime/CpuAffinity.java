@@ -1,0 +1,54 @@
+package io.orthant.server.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
+
+/** The CPUs on which the calling thread may run. Only for Linux. */
+final class CpuAffinity {
+    /** The kernel's limit of 8,192 CPUs. */
+    private static final int MASK_WORDS = 128;
+
+    private static final MethodHandle GET_AFFINITY = linkFunction("sched_getaffinity");
+    private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity");
+
+    private CpuAffinity() {}
+
+    /** Returns no CPU if the kernel refuses the call. */
+    static BitSet getCpus() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
+            callFunction(GET_AFFINITY, mask);
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        }
+    }
+
+    /** Has no effect if the kernel refuses {@code cpus}. */
+    static void setCpus(BitSet cpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            callFunction(SET_AFFINITY, arena.allocateFrom(JAVA_LONG, cpus.toLongArray()));
+        }
+    }
+
+    private static void callFunction(MethodHandle function, MemorySegment mask) {
+        try {
+            int _ = (int) function.invokeExact(0, mask.byteSize(), mask);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sched_getaffinity or sched_setaffinity", e);
+        }
+    }
+
+    private static MethodHandle linkFunction(String name) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+    }
+}
