@@ -54,6 +54,9 @@ final class CachedTag {
     /** The number of readers, unless negative. */
     private volatile int lockState = 1;
 
+    /** Since the last {@link #takeReadBytes}. A race only changes when the tag is evicted. */
+    private boolean wasRead;
+
     private CachedTag(
             int slot, RangeVersion version, TagKey key, long address, int byteCount, long firstChunk, int chunkCount) {
         cachedTags = version.cachedTags;
@@ -113,6 +116,7 @@ final class CachedTag {
                 return false;
             }
         } while (!LOCK_STATE.compareAndSet(this, readerCount, readerCount + 1));
+        wasRead = true;
         Delta delta = version.getTopDelta();
         if (position <= delta.getPosition()) {
             if (position == delta.getPosition() || isUnchanged(delta, sameKey)) {
@@ -135,6 +139,13 @@ final class CachedTag {
         if (LOCK_STATE.compareAndSet(this, 0, EXCLUSIVE)) {
             updateAndUnlock(version, key, changes, scratch, 0);
         }
+    }
+
+    /** Returns the size of the copy if it is valid and was read since the last call, otherwise 0. */
+    int takeReadBytes() {
+        int readBytes = wasRead && lockState != EVICTED ? byteCount : 0;
+        wasRead = false;
+        return readBytes;
     }
 
     /** Returns whether the tag's memory may be reused. */

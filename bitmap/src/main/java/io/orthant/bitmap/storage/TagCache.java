@@ -43,6 +43,7 @@ public final class TagCache {
     private final TagCacheIndex index;
     private final List<Slab> slabs = new ArrayList<>();
     private int slabIndex = -1;
+    private long filledSlabCount;
     private int freeBytes;
     private volatile boolean isFull;
 
@@ -154,11 +155,14 @@ public final class TagCache {
         }
         isFull |= slabIndex + 1 == slabCount;
         slabIndex = (slabIndex + 1) % slabs.size();
-        if (slabIndex == 0) {
-            // A tag must collect its reads between two wraps, so a smaller cache admits only more frequent tags.
+        List<CachedTag> tags = slabs.get(slabIndex).tags();
+        if (tags.stream().mapToInt(CachedTag::takeReadBytes).sum() > slabBytes / 2) {
+            return false;
+        }
+        if (filledSlabCount++ % slabCount == 0) {
+            // A tag must collect its reads while the cache fills once, so a smaller cache admits only more frequent tags.
             resetReadCounts();
         }
-        List<CachedTag> tags = slabs.get(slabIndex).tags();
         tags.forEach(index::remove);
         tags.removeIf(CachedTag::tryEvict);
         freeBytes = tags.isEmpty() ? slabBytes : 0;
