@@ -1,5 +1,6 @@
 package io.orthant.benchmarks.peers;
 
+import io.orthant.benchmarks.roofline.ReadBandwidth;
 import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Profile;
 import io.orthant.benchmarks.workload.Query;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bounded native memory of all {@link CachedTag}s, and the decision which tags get one (journal/tag-cache.md). It is
- * a ring of slabs that are allocated on first use, reused in FIFO order and never freed. Thread-safe.
+ * a ring of slabs that are allocated on first use, reused by the CLOCK algorithm and never freed. Thread-safe.
  */
 public final class TagCache {
     /** Two huge pages, which hold twice the largest tag. */
@@ -147,7 +147,7 @@ public final class TagCache {
         return tag;
     }
 
-    /** Returns false, and skips the next slab until the next wrap, if a tag in it is in use. */
+    /** Returns false, and skips the next slab until the next wrap, if half of it was read since the last wrap, or a tag in it is in use. */
     private boolean advanceSlab() {
         freeBytes = 0;
         if (slabs.size() < slabCount) {
@@ -160,7 +160,8 @@ public final class TagCache {
             return false;
         }
         if (filledSlabCount++ % slabCount == 0) {
-            // A tag must collect its reads while the cache fills once, so a smaller cache admits only more frequent tags.
+            // A tag must collect its reads while the cache fills once, so a smaller cache admits only more frequent
+            // tags.
             resetReadCounts();
         }
         tags.forEach(index::remove);

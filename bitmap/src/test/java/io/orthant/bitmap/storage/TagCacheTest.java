@@ -59,6 +59,31 @@ class TagCacheTest {
         assertThat(store.getVersion().cachedTags).hasSizeBetween(1, 64);
     }
 
+    @Test
+    void keepsAFrequentlyReadTagWhileOthersAreEvicted() {
+        Evaluator evaluator = new Evaluator(new TagCache(CAPACITY_BYTES, 1));
+        Stores.apply(
+                store,
+                Kind.ADD,
+                "dense",
+                LongStream.range(0, USER_COUNT / 2).map(id -> 2 * id).toArray());
+        count(evaluator, store.getVersion(), "dense");
+        CachedTag dense = store.getVersion().cachedTags.iterator().next();
+
+        for (int index = 0; index < 200; index++) {
+            Stores.apply(store, Kind.ADD, "t" + index, 1);
+            for (int read = 0; read < 10; read++) {
+                assertThat(count(evaluator, store.getVersion(), "dense")).isEqualTo(USER_COUNT / 2);
+                assertThat(count(evaluator, store.getVersion(), "t" + index)).isOne();
+            }
+        }
+
+        assertThat(store.getVersion().cachedTags)
+                .contains(dense)
+                .extracting(tag -> tag.key.toString())
+                .doesNotContain("t10");
+    }
+
     /** The tags together exceed the capacity, so that evictions run beside the reads and the updates in place. */
     @Test
     void concurrentReadersSeeTheirOwnVersions() throws IOException {

@@ -37,15 +37,19 @@ final class BenchDatasetOptions {
             description = "Bundles in flight from this machine (default: ${DEFAULT-VALUE}).")
     int threadCount = 8;
 
-    /** Loads the data that runs query, or with {@code tagPrefix} a copy that they ignore. */
-    void importDataset(OrthantClient client, ClientGroup group, @Nullable String tagPrefix, PrintWriter output)
-            throws IOException {
+    Dataset createDataset() {
         Dataset defaults = profile.createDataset(seed);
-        Dataset dataset = new Dataset(
+        return new Dataset(
                 seed,
                 Objects.requireNonNullElse(userCount, defaults.userCount()),
                 Objects.requireNonNullElse(tagCount, defaults.tagCount()),
                 defaults.densityFactor());
+    }
+
+    /** Loads the data that runs query, or with {@code tagPrefix} a copy that they ignore. */
+    void importDataset(OrthantClient client, ClientGroup group, @Nullable String tagPrefix, PrintWriter output)
+            throws IOException {
+        Dataset dataset = createDataset();
         DatasetLoader loader = new DatasetLoader(client, group, dataset);
         long startNanos = System.nanoTime();
         long pairCount =

@@ -3,12 +3,15 @@ package io.orthant.cli.command;
 import io.orthant.benchmarks.load.BulkBenchmark;
 import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.DatasetLoader;
+import io.orthant.benchmarks.result.RequestKind;
+import io.orthant.benchmarks.roofline.CountRoofline;
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +66,17 @@ final class BenchLocalCommand implements Callable<Integer> {
             if (isBulk) {
                 return new BulkBenchmark(client, output).measureOperations() == 0 ? 0 : 1;
             }
-            return run.runBenchmark(client, client, group, dataset.profile.getCountsPerSecond(), output);
+            int exitCode = run.runBenchmark(client, client, group, dataset.profile.getCountsPerSecond(), output);
+            if (run.saturatedKind == RequestKind.COUNT) {
+                CountRoofline roofline = CountRoofline.measure(dataset.createDataset());
+                output.printf(
+                        Locale.ROOT,
+                        "roofline: %.0f per second; all cores read %.0f GB/s, and a count has %.0f MB of operands%n",
+                        roofline.getCountsPerSecond(),
+                        roofline.readBytesPerSecond() / 1e9,
+                        roofline.operandBytes() / 1e6);
+            }
+            return exitCode;
         }
     }
 }

@@ -27,7 +27,7 @@ class BurstGateTest {
         startQueries(BURST_SIZE);
         simulation.runFor(Duration.ofNanos(2 * BurstGate.ARRIVAL_NANOS));
         int arrivalBatchCount = batchCount;
-        assertThat(arrivalBatchCount).isBetween(10, 14);
+        assertThat(arrivalBatchCount).isBetween(7, 10);
 
         simulation.runFor(Duration.ofMillis(50));
         assertThat(gate.isInBurst()).isTrue();

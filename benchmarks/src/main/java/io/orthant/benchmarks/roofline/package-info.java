@@ -1,0 +1,2 @@
+/** The limits that the memory bandwidth sets. */
+package io.orthant.benchmarks.roofline;
