@@ -83,7 +83,7 @@ simulator, **seeds 1 to 100,000 pass at commit 9a000f4**. The simulator flipped 
 damage. A [general rule](shared-log.md#damage-to-the-last-batch) has replaced that remedy, and the simulator now flips up to 8 bits, overwrites or zeroes
 a sector, and truncates or deletes a file, half of the time at the end of the log.
 
-## An open defect: a range without a leader after two splits
+## A range without a leader after two splits
 
 At commit 0809078, seed 29471 fails `LIVENESS`; the other 11,999 of seeds 15,001 to 19,000 and 23,001 to 31,000 pass. No data is lost.
 
@@ -92,8 +92,25 @@ At commit 0809078, seed 29471 fails `LIVENESS`; the other 11,999 of seeds 15,001
 3. Node n1 gets range 8 by snapshot. It then refuses every snapshot of range 5, which is at index 32 and overlaps range 8.
 4. Range 5 needs the vote of n1 to commit entry 33, and n1 needs that commit to get a replica.
 
-Neither of two remedies was built. Installing the overlapping parent would let it attest for the right half. Discarding the right
-half could cost that range its majority.
+The power loss and the lost replica are not essential. It is enough that the leader stops before the second replica learns of the
+commit, which is how `ReplicaHostTest.nodeWithOnlyTheRightHalfCompletesTheMajorityOfItsParent` stages it. The cause is the
+rule that a snapshot may overlap no local replica. It exists for reads, but it also kept the node out of the parent's elections.
+
+| Option | Outcome |
+|---|---|
+| Discard the right half | Could cost that range its majority. Not built |
+| Tell the parent that its split is committed | The proof needs the entry's index and term, since another leader may have split at the same ID. A right half forgets them at its next checkpoint, so this needs a new disk format. Not built |
+| Install the parent, and let it vote but not attest | Chosen. No format changes |
+
+A replica attests nothing while another range's replica or tombstone on its node starts inside its bounds. Both are durable, and
+ranges never merge, so either proves a split that the replica has yet to apply. The tombstone matters because the right half may
+acknowledge writes and then leave the node.
+
+Installing alone was not enough: the right half had taken its part of the skipped-split proof, so the parent would have counted as a second
+certain loss. The proof now needs to cover only the range's first ID.
+
+`--accept-data-loss` skips such a replica, since the remaining logs may lack the split. If it is one of two lost replicas, the
+option must act on the other one.
 
 ## Wrong alarms of the checks
 

@@ -24,7 +24,7 @@ public interface LocalReplica {
     /** Returns, oldest first, the first ID of the chunk of one random pair from each of the last small updates. */
     long[] getRecentWrittenIds();
 
-    /** Returns null while the replica must not count toward a quorum (I6). */
+    /** Returns null while the replica must not count toward a quorum (I6), or lags behind a right half on this node. */
     @Nullable
     Attestation attest();
 

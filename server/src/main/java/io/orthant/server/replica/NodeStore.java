@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What a node persists for all its replicas together: the shared log, the segment files and the tombstones. */
@@ -26,7 +27,7 @@ final class NodeStore implements WriteAheadLog.Owner {
     private final SegmentFiles segmentFiles;
     private final RollbackDetector rollbackDetector;
     private final Collection<Replica> replicas;
-    private final Map<Long, Integer> tombstones;
+    private final NavigableMap<Long, Integer> tombstones;
     private final List<SkippedSplit> skippedSplits;
     private long imageFileNumber;
 
@@ -118,6 +119,11 @@ final class NodeStore implements WriteAheadLog.Owner {
         return tombstones.containsKey(rangeId);
     }
 
+    /** Returns whether a range in {@code (afterRangeId, lastRangeId]} has a tombstone. */
+    boolean hasTombstoneBetween(long afterRangeId, long lastRangeId) {
+        return !tombstones.subMap(afterRangeId, false, lastRangeId, true).isEmpty();
+    }
+
     /** A damaged replica keeps its ID, so its tombstone covers only the lower ones. */
     void addTombstone(long rangeId, int replicaId, boolean isDamaged) {
         tombstones.merge(rangeId, isDamaged ? replicaId - 1 : replicaId, Math::max);
@@ -152,7 +158,8 @@ final class NodeStore implements WriteAheadLog.Owner {
         IdInterval interval = descriptor.interval();
         for (SkippedSplit skipped : skippedSplits) {
             IdInterval outer = skipped.interval();
-            if (skipped.isOfReplica(replicaId) && !interval.isEmpty() && outer.contains(interval)) {
+            // The first ID identifies the range. Its own right half may have taken the rest of the proof.
+            if (skipped.isOfReplica(replicaId) && !interval.isEmpty() && outer.contains(interval.firstId())) {
                 skippedSplits.remove(skipped);
                 addSkippedSplit(skipped.withInterval(outer.firstId(), interval.firstId() - 1));
                 if (interval.lastId() < outer.lastId()) {

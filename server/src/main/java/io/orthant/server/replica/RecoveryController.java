@@ -105,7 +105,10 @@ final class RecoveryController {
     void handleTick() {
         if (remainingDataLossTicks > 0) {
             remainingDataLossTicks--;
-            replicas.forEach(replica -> replica.getRaft().acceptStateLoss());
+            // The remaining logs may lack the split, which would leave two ranges with the same IDs.
+            replicas.stream()
+                    .filter(replica -> !replica.hasStaleBounds())
+                    .forEach(replica -> replica.getRaft().acceptStateLoss());
         }
         if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {
             verifyPeers();

@@ -45,6 +45,9 @@ final class Replica implements LocalReplica {
     private boolean isFlushScheduled;
     private boolean isClosed;
 
+    /** Once false it stays so, since bounds only shrink and no snapshot creates a replica inside them. */
+    private boolean mayHaveStaleBounds = true;
+
     Replica(ReplicaHost host, int replicaId, RangeState state, RaftLog log, HardState hardState) {
         this.host = host;
         Environment environment = host.getEnvironment();
@@ -106,6 +109,15 @@ final class Replica implements LocalReplica {
                 || getCommittedGeneration() != getDescriptor().getGeneration();
     }
 
+    /**
+     * Returns whether this node has or had a right half of a split that this replica has yet to apply. That half may have
+     * acknowledged writes inside these bounds, so this replica takes part in Raft but must not attest.
+     */
+    boolean hasStaleBounds() {
+        mayHaveStaleBounds = mayHaveStaleBounds && host.hasHostedRightHalf(getDescriptor());
+        return mayHaveStaleBounds;
+    }
+
     boolean canChangeConfiguration(Leader leader) {
         return leader.canChangeConfiguration()
                 && getDescriptor().getGeneration()
@@ -153,7 +165,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public @Nullable Attestation attest() {
-        if (isClosed || raft.isRecovering()) {
+        if (isClosed || raft.isRecovering() || hasStaleBounds()) {
             return null;
         }
         long index = raft.getAttestedIndex();

@@ -208,7 +208,18 @@ public final class ReplicaHost implements LocalReplicas {
         integrityChecker.computeDigest(replica, index, version);
     }
 
-    /** A replay after a restart finds that the right half exists, or that it has been removed or lost since. */
+    /** Returns whether a replica or a tombstone of another range starts inside the bounds of {@code descriptor}. */
+    boolean hasHostedRightHalf(RangeDescriptor descriptor) {
+        long rangeId = descriptor.getRangeId();
+        if (rangeId == RangeDescriptor.SYSTEM_RANGE_ID) {
+            return false;
+        }
+        long lastRangeId = RangeDescriptor.toRangeId(descriptor.interval().lastId());
+        return !replicas.subMap(rangeId, false, lastRangeId, true).isEmpty()
+                || getStore().hasTombstoneBetween(rangeId, lastRangeId);
+    }
+
+    /** After a restart or a snapshot, the right half may exist already, or may have been removed or lost since. */
     void createRightHalf(Replica parent, long splitIndex, RangeState state) {
         RangeImage image = state.createImage();
         long rangeId = image.descriptor().getRangeId();

@@ -14,20 +14,22 @@ final class SnapshotInstaller {
         this.host = host;
     }
 
-    /** Returns whether {@code offer} is addressed to this node, brings it forward, and overlaps no other replica. */
+    /**
+     * Returns whether {@code offer} is addressed to this node and brings it forward. A right half waits until its local parent
+     * has split. A parent does not wait, since its split may need this node to commit; see {@link Replica#hasStaleBounds}.
+     */
     boolean needsSnapshot(SnapshotOffer offer) {
         RangeImage image = offer.image();
         RangeDescriptor descriptor = image.descriptor();
         host.removeIfObsolete(descriptor);
         Replica replica = host.findReplica(descriptor.getRangeId());
-        boolean hasOverlap = host.getReplicas().stream()
-                .anyMatch(other -> other.getRangeId() != descriptor.getRangeId()
-                        && other.getDescriptor().interval().overlaps(descriptor.interval()));
-        if (hasOverlap || host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
+        if (host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
             return false;
         }
         if (replica == null) {
-            return true;
+            return host.getReplicas().stream()
+                    .noneMatch(other -> other.getRangeId() < descriptor.getRangeId()
+                            && other.getDescriptor().interval().overlaps(descriptor.interval()));
         }
         replica.scheduleFlush();
         return replica.getRaft().getReplicaId() == offer.recipientId()

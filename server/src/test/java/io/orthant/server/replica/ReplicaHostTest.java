@@ -10,7 +10,10 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.raft.RaftMessage;
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -126,6 +130,49 @@ class ReplicaHostTest {
         startNode("n2");
         awaitCount(0, 3000, "n1", "n2", "n3");
         awaitCount(1, 10, "n1", "n2", "n3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeWithOnlyTheRightHalfCompletesTheMajorityOfItsParent(boolean losesRightHalf) {
+        stopNode("n3");
+        simulation.runFor(Duration.ofSeconds(2));
+        split(1);
+        addUsers(0, 3000);
+        addUsers(1, 10);
+        // n2 stores the second split but not its commit index, and n3 gets ranges 0 and 2 but not range 1.
+        Replica parent = hosts.get("n2").findReplica(1);
+        long splitIndex = parent.getRaft().getLog().getLastIndex() + 1;
+        dropEnvelopes((receiverNodeId, envelope) -> envelope.rangeId() == 1
+                && (receiverNodeId.equals("n3")
+                        || envelope.message() instanceof RaftMessage.VoteRequest
+                        || (envelope.message() instanceof RaftMessage.Append append
+                                && append.commitIndex() >= splitIndex)));
+        simulation.runFor(Duration.ofSeconds(1));
+        hosts.get("n1").findReplica(1).proposeSplit(2 * CHUNK_SIZE, _ -> {});
+        simulation.runFor(Duration.ofSeconds(1));
+        startNode("n3");
+        addUsers(2, 5);
+        stopNode("n1");
+        ReplicaHost host = hosts.get("n3");
+        assertThat(host.findReplica(1)).isNull();
+        assertThat(parent.getRaft().getCommitIndex()).isEqualTo(splitIndex - 1);
+        if (losesRightHalf) {
+            host.discardReplica(host.findReplica(2), "injected by the test");
+        }
+
+        simulation.getNetwork().setRewriter(null);
+        simulation.waitUntil(() -> host.findReplica(1) != null, TIMEOUT);
+        Replica installed = host.findReplica(1);
+        assertThat(installed.getDescriptor().interval().lastId()).isEqualTo(Long.MAX_VALUE);
+        // With n2, an attestation before the split would prove a count without the users of range 2.
+        simulation.waitUntil(() -> installed.attest() != null, TIMEOUT);
+        assertThat(installed.attest().commitIndex()).isGreaterThanOrEqualTo(splitIndex);
+        assertThat(addUser(1, CHUNK_SIZE + 10)).isEqualTo(Outcome.DONE);
+
+        startNode("n1");
+        awaitCount(1, 11, "n1", "n2", "n3");
+        awaitCount(2, 5, "n1", "n2", "n3");
     }
 
     @Test
@@ -441,6 +488,20 @@ class ReplicaHostTest {
     private void stopNode(String nodeId) {
         machines.get(nodeId).cutPower();
         hosts.remove(nodeId);
+    }
+
+    /** {@code isDropped} receives the ID of the receiving node. */
+    private void dropEnvelopes(BiPredicate<String, Envelope> isDropped) {
+        simulation.getNetwork().setRewriter((_, receiverNodeId, message) -> {
+            if (!(message instanceof RaftFrame frame)) {
+                return message;
+            }
+            List<Envelope> envelopes = frame.envelopes().stream()
+                    .filter(envelope -> !isDropped.test(receiverNodeId, envelope))
+                    .toList();
+            return new RaftFrame(
+                    frame.bootId(), frame.echoedBootId(), frame.position(), frame.seenPosition(), envelopes);
+        });
     }
 
     private void editNewestLogFile(String nodeId, UnaryOperator<byte[]> edit) {
