@@ -40,7 +40,7 @@ reveals the second case, unless they are unreachable or lost power at the same m
 | Option | Outcome |
 |---|---|
 | Recover after every dropped batch | An ordinary power loss of all nodes would need all three replicas. Not built |
-| Ask whether one bit explains the checksum's mismatch | Built in 9a000f4, and removed: two flipped bits still lost a write |
+| Ask whether one bit explains the checksum's mismatch | Built in 9a000f4. Not enough alone: two flipped bits still lost a write. Kept for the grade of the evidence |
 | A checksum in each sector | Needs a new format and a copy of each batch to read it, and still takes a zeroed sector for a tear. Not built |
 | Torn only if a sector is all zeros | Chosen. A bitset has such sectors by itself, so the header counts them, in a field that was reserved. Its old value, 0, errs toward "torn" |
 | An unsynced marker behind the batch | It shares the batch's last sector, so one bad sector destroys both. Not built |
@@ -51,6 +51,14 @@ sector: a cluster of such disks then resumes by a unanimous election, without an
 After a proved loss it quarantines the segment files that this rest does not name, since they may be the newest copy. Two simulator
 seeds truncated a founder's log to when it was the only voter, and the node stopped over a deleted file of its "only replica". It now
 quarantines that log and is rebuilt.
+
+A review of these rules found no power loss that loses a write or quarantines an intact node, but three lesser defects:
+
+| Defect | Fix |
+|---|---|
+| Commit 945e1d9 removed the test for one flipped bit. Without the marker, or in a copy, a range's only replica then dropped such a batch and continued | The test is back, and its evidence is `CERTAIN`. Making an only replica wait after every invalid batch was rejected: on a disk that tears within a sector, a power loss would need an operator |
+| A batch above 2 MiB is fsynced in steps, which ended within sectors. A power loss could leave a partly written sector even on a disk with atomic sectors, and so start a needless recovery. This was derived from the code, not reproduced | The steps end at sector boundaries |
+| File numbers restart after a quarantine, so a second one overwrote files of the first. A power loss in the first batch after a quarantine was enough, since the old marker was still there | The second gets a suffix |
 
 The marker's cost is within the noise. A loop of 9 KB writes with `fdatasync` on ext4, in three alternating runs, had means of 0.174, 0.199
 and 0.177 ms without it, and of 0.181, 0.180 and 0.173 ms with it.

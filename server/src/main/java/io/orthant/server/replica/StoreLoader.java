@@ -78,7 +78,7 @@ final class StoreLoader {
             StoreLoader loader = new StoreLoader(disk);
             // Oldest first: a crash in between leaves a log that still fails the check.
             for (String name : LogReader.listFiles(disk)) {
-                loader.quarantineFile(name);
+                loader.quarantineLogFile(name);
             }
             return loader.loadNode(nodeId);
         }
@@ -124,6 +124,17 @@ final class StoreLoader {
 
     private void quarantineFile(String name) throws IOException {
         disk.renameFile(name, SegmentFiles.QUARANTINE_PREFIX + name);
+    }
+
+    /** File numbers restart after a quarantine, so an earlier one may have taken the name. */
+    private void quarantineLogFile(String name) throws IOException {
+        String baseName = SegmentFiles.QUARANTINE_PREFIX + name;
+        List<String> usedNames = disk.listFiles(baseName);
+        String newName = baseName;
+        for (int suffix = 2; usedNames.contains(newName); suffix++) {
+            newName = baseName + "-" + suffix;
+        }
+        disk.renameFile(name, newName);
     }
 
     private void replayRecord(Record logRecord) {

@@ -8,6 +8,6 @@ public enum LogCondition {
     COPIED,
     /** The dropped last batch is invalid although all its sectors were written: damage, or a tear within a sector. */
     INVALID_END,
-    /** The log ends before a batch that was fsynced. */
+    /** The log ends before a batch that was fsynced, or that was written in full and has a flipped bit. */
     LOST_END
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes, writes and fsyncs batches, one at a time, on the log's thread. */
 final class LogFileWriter {
+    /** A disk passes a write of at most this size to the kernel in one call. */
+    private static final int MAX_UNSPLIT_BYTES = 1 << 20;
+
     private final Disk disk;
     private final RecordCodec codec;
     private final EndMarker endMarker;
@@ -52,8 +55,10 @@ final class LogFileWriter {
                     LogFormat.countZeroSectors(body, fileBytes + LogFormat.HEADER_BYTES));
             buffer.writeZero((int) LogFormat.align(bodyLength) - bodyLength);
             buffer.setBytes(0, header.encode());
-            for (ByteBuffer bytes = buffer.nioBuffer(); bytes.hasRemaining(); ) {
-                output.write(bytes);
+            for (ByteBuffer bytes : splitAtSector(buffer.nioBuffer(), fileBytes)) {
+                while (bytes.hasRemaining()) {
+                    output.write(bytes);
+                }
             }
             output.sync();
             endMarker.writeSequence(sequence);
@@ -62,6 +67,20 @@ final class LogFileWriter {
         } finally {
             buffer.release();
         }
+    }
+
+    /**
+     * A disk divides a long write into steps of whole sectors, and fsyncs between them. Unless that write starts at a sector
+     * boundary, a power loss can thus leave a partly written sector, which the reader takes for damage.
+     */
+    static List<ByteBuffer> splitAtSector(ByteBuffer batch, long fileOffset) {
+        if (batch.remaining() <= MAX_UNSPLIT_BYTES) {
+            return List.of(batch);
+        }
+        int firstLength = MAX_UNSPLIT_BYTES / 2 - (int) (fileOffset % LogFormat.SECTOR_BYTES);
+        return List.of(
+                batch.slice(batch.position(), firstLength),
+                batch.slice(batch.position() + firstLength, batch.remaining() - firstLength));
     }
 
     private Disk.OutputFile openFile(long targetFileNumber) throws IOException {

@@ -30,7 +30,7 @@ final class LogFormat {
     private static final int MAGIC = 0x4c41574f;
 
     /** The smallest unit that a disk writes atomically. */
-    private static final int SECTOR_BYTES = 512;
+    static final int SECTOR_BYTES = 512;
 
     private static final MemorySegment ZERO_SECTOR = MemorySegment.ofArray(new byte[SECTOR_BYTES]);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

@@ -22,8 +22,11 @@ public final class LogReader {
 
     private record Batch(Header header, ByteBuffer body) {}
 
-    /** @param hasInvalidEnd whether a batch follows whose errors no unwritten sector explains */
-    private record FileContent(List<Batch> batches, boolean hasInvalidEnd) {}
+    /**
+     * @param hasInvalidEnd whether a batch follows whose errors no unwritten sector explains
+     * @param hasFlippedBit whether one flipped bit explains them
+     */
+    private record FileContent(List<Batch> batches, boolean hasInvalidEnd, boolean hasFlippedBit) {}
 
     private LogReader() {}
 
@@ -35,9 +38,11 @@ public final class LogReader {
         long nextFileNumber = LogFormat.toFileNumber(names.getLast()) + 1;
         long markedSequence = EndMarker.readSequence(disk);
         boolean hasInvalidEnd = false;
+        boolean hasFlippedBit = false;
         for (String name : names.reversed()) {
             FileContent file = readFile(disk, name);
             hasInvalidEnd |= file.hasInvalidEnd();
+            hasFlippedBit |= file.hasFlippedBit();
             List<Batch> batches = file.batches();
             if (batches.isEmpty()) {
                 continue;
@@ -56,8 +61,10 @@ public final class LogReader {
                 batches.addAll(0, olderBatches);
             }
             LogCondition condition;
-            // The files of a copy may stem from different moments, so its marker proves nothing.
-            if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
+            if (hasFlippedBit) {
+                condition = LogCondition.LOST_END;
+            } else if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
+                // The files of a copy may stem from different moments, so its marker proves nothing.
                 condition = LogCondition.COPIED;
             } else if (last.sequence() < markedSequence) {
                 condition = LogCondition.LOST_END;
@@ -82,11 +89,15 @@ public final class LogReader {
         List<Batch> batches = new ArrayList<>();
         long offset = 0;
         boolean hasInvalidEnd = false;
+        boolean hasFlippedBit = false;
         while (offset + LogFormat.HEADER_BYTES <= file.byteSize()) {
             Header header = LogFormat.readHeader(file, offset);
             if (header == null) {
-                hasInvalidEnd =
-                        LogFormat.countZeroSectors(LogFormat.slice(file, offset, LogFormat.HEADER_BYTES), offset) == 0;
+                ByteBuffer bytes = LogFormat.slice(file, offset, LogFormat.HEADER_BYTES);
+                int checksumOffset = LogFormat.HEADER_BYTES - Integer.BYTES;
+                hasInvalidEnd = LogFormat.countZeroSectors(bytes, offset) == 0;
+                hasFlippedBit = hasInvalidEnd
+                        && BitFlips.hasFlippedBit(bytes.slice(0, checksumOffset), bytes.getInt(checksumOffset));
                 break;
             }
             if (header.version() != LogFormat.VERSION) {
@@ -100,6 +111,7 @@ public final class LogReader {
             ByteBuffer body = LogFormat.slice(file, bodyOffset, header.bodyLength());
             if (Checksums.computeCrc32c(body) != header.bodyChecksum()) {
                 hasInvalidEnd = LogFormat.countZeroSectors(body, bodyOffset) <= header.zeroSectorCount();
+                hasFlippedBit = hasInvalidEnd && BitFlips.hasFlippedBit(body, header.bodyChecksum());
                 break;
             }
             batches.add(new Batch(header, body));
@@ -113,7 +125,7 @@ public final class LogReader {
                 throw new CorruptLogException("log file " + name + " is damaged at offset " + offset);
             }
         }
-        return new FileContent(batches, hasInvalidEnd);
+        return new FileContent(batches, hasInvalidEnd, hasFlippedBit);
     }
 
     private static List<ByteBuffer> splitRecords(List<Batch> batches) {

@@ -284,11 +284,29 @@ class ReplicaHostTest {
     }
 
     @Test
-    void onlyReplicaWithADamagedLastBatchWaitsUntilTheLossIsAccepted() {
+    void secondQuarantineKeepsTheFilesOfTheFirst() {
+        SimulatedDisk disk = machines.get("n4").getDisk();
+        for (int quarantineCount = 1; quarantineCount <= 2; quarantineCount++) {
+            machines.get("n4").killProcess();
+            editNewestLogFile("n4", content -> new byte[content.length]);
+            startNode("n4");
+            simulation.waitUntil(hosts.get("n4")::isStarted, TIMEOUT);
+            assertThat(disk.listFiles())
+                    .filteredOn(name -> name.startsWith("quarantine-wal-"))
+                    .hasSize(quarantineCount);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyReplicaWithADamagedLastBatchWaitsUntilTheLossIsAccepted(boolean keepsMarker) {
         changeMembers(0, "n1");
         addUsers(0, 10);
         machines.get("n1").killProcess();
-        editNewestLogFile("n1", ReplicaHostTest::damageEnd);
+        editNewestLogFile("n1", keepsMarker ? ReplicaHostTest::damageEnd : ReplicaHostTest::flipBitAtEnd);
+        if (!keepsMarker) {
+            machines.get("n1").getDisk().deleteFile("log-end");
+        }
         startNode("n1");
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(hosts.get("n1").findReplica(0).attest()).isNull();
@@ -515,6 +533,13 @@ class ReplicaHostTest {
 
     private static byte[] damageEnd(byte[] content) {
         Arrays.fill(content, content.length - 16, content.length, (byte) 0x5A);
+        return content;
+    }
+
+    /** Skips the padding of the last batch, and leaves a nonzero byte. */
+    private static byte[] flipBitAtEnd(byte[] content) {
+        int offset = content.length - Long.BYTES;
+        content[offset] ^= (byte) (content[offset] == 1 ? 2 : 1);
         return content;
     }
 

@@ -8,9 +8,11 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +106,38 @@ class WriteAheadLogTest {
             machine.getDisk().setContent(FIRST_FILE, damaged);
             assertThat(readCondition()).isEqualTo(LogCondition.INVALID_END);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsAFlippedBitInAnUnmarkedLastBatchFromAnUnwrittenByte(boolean isCopy) throws IOException {
+        writeItems(2, Long.MAX_VALUE);
+        new EndMarker(environment.disk()).writeSequence(1);
+        machine.getDisk().restoreImage(machine.getDisk().copyImage(), !isCopy);
+        byte[] content = environment.disk().readFile(FIRST_FILE);
+        int bodyLength = LogFormat.readHeader(environment.disk().mapFile(FIRST_FILE), BATCH_BYTES)
+                .bodyLength();
+        LogCondition suspected = isCopy ? LogCondition.COPIED : LogCondition.INVALID_END;
+        for (int offset = BATCH_BYTES; offset < BATCH_BYTES + LogFormat.HEADER_BYTES + bodyLength; offset++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte[] damaged = content.clone();
+                damaged[offset] ^= (byte) (1 << bit);
+                machine.getDisk().setContent(FIRST_FILE, damaged);
+                assertThat(readCondition()).isEqualTo(damaged[offset] == 0 ? suspected : LogCondition.LOST_END);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 8, 504, 4088})
+    void longWriteStartsAtASectorBoundary(long fileOffset) {
+        ByteBuffer batch = ByteBuffer.allocate(5 << 20);
+        new SplittableRandom(1).nextBytes(batch.array());
+        List<ByteBuffer> writes = LogFileWriter.splitAtSector(batch, fileOffset);
+        int firstLength = writes.getFirst().remaining();
+        assertThat((fileOffset + firstLength) % SECTOR_BYTES).isZero();
+        assertThat(writes)
+                .containsExactly(batch.slice(0, firstLength), batch.duplicate().position(firstLength));
     }
 
     @Test
