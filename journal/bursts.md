@@ -58,8 +58,44 @@ ended within 151 ms. The client's liveness check now waits at least 40 ms, since
 burst twice; that came from reading the code. A sixth run of settings was discarded: the host took 5% of the CPU time, and ordinary
 counts had a p50 of 52 ms.
 
+## Second round: the slowest node
+
+The same code then measured 200 ms with TLS, on a busier host. There a C loop that sets bits ran at 1.5 values per ns on most vCPUs and at
+2.6 on a few, so other guests probably had the sibling hardware threads. This round logged the wall and CPU time of each task, and drew
+which thread ran on which vCPU.
+
+| Cause | Evidence |
+|---|---|
+| The kernel left a node's four threads on one vCPU | That node got 1.0 cores for 100 ms, at the end beside seven idle vCPUs. The fastest nodes had finished after 80 ms |
+| The gate opened while nine queries of a coordinator were unfinished | Those nine are its p99, and the released queries competed with them |
+| Tasks of up to 64 plans left threads idle at the end, and shared no more than a pass of 12 | 95 µs of CPU per plan and range with 64, and 97 with 12 |
+| The load generator's JIT compilers took three to five cores during a burst | Its threads in the same drawing. The warm-up had only one burst |
+
+Median of the bursts' p99, in ms, over 9 to 12 bursts per row, one each second. Only rows of one run compare.
+
+| Run | Setting | p99 |
+|---|---|---|
+| 7 | As before | 187 |
+| 7 | Later counts held from 32 ms on, until fewer than two queries are unfinished | 156 |
+| 7 | The same, with tasks of 12 plans; the first answer comes after 38 ms instead of 61 | 167 |
+| 8 | Both | 160 |
+| 8 | **Each thread pinned to a vCPU**, the nodes interleaved; the p50 between bursts rose from 7.2 to 7.9 ms | 145 |
+| 8 | Each node's threads bound to four adjacent vCPUs | 170 |
+| 9 | Pinned only during a backlog, with **4**, 7 and 14 threads | 153, 177, 179 |
+| 10 | Later counts held from **32**, 64 and 200 ms on | 164, 168, 214 |
+
+So `WorkerPinning` pins a thread once a task has waited 4 ms, and until the queue is empty. The load generator has two compiler threads, and
+bursts now also occur every 10 s of the warm-up. Those two changes of the benchmark were not measured by themselves.
+
+Two mistakes cost time:
+
+- My first test of pinning showed a loss. It numbered the 36 threads node by node, so the first and the last node shared all four of their
+  vCPUs. The other seven nodes had finished evenly, which the median of the p99 hid.
+- With a burst each second, the gate's average rose until it never triggered, and two runs measured no gate at all. Later runs capped the average.
+
+No gain: niceness 0 for the event loop, 10 for the evaluating threads, 19 for background work or -10 for HTTP; tasks of 6 plans.
+
 ## What is left
 
-In one traced burst, the kernel kept a node's four runnable threads on two or three vCPUs for 100 ms while five others were
-idle, and that node ended 60 ms after the fastest. This belongs to nine nodes on one virtual machine. The other part is the
-evaluation itself, which costs twice as much with all vCPUs busy as on one thread.
+The vCPUs are now all busy during a burst, and its length follows the host's load. A plan takes about 100 µs per range there, twice as long
+as on one thread of a quiet host. The update stream takes another seven cores; followers could delay applying it during a backlog.

@@ -61,6 +61,9 @@ objects per MB.
 Counts got slower, because an edit took 8 bytes instead of 2 and its log was elsewhere in the page. Prefetching 16 chunks at once
 brought them to 11.3 ms. Storing the batch numbers apart from the edits gained nothing measurable (12.6 to 12.5 ms in another run).
 
+The writer's prefetching first ended at the root of each tag's tree. Continuing to the log lowered applying from 864 to 724 ns per pair,
+alternating in one JVM with 16 ranges on a busy host.
+
 ## Checkpoints
 
 There is one cumulative delta file, so a count reads at most two files. The reference stream costs 55 to 60 checkpoint bytes per

@@ -171,6 +171,28 @@ No gain, or about 1% at most:
 - Scattering from two or four parts of a list in turn. Loading four values as one long cost 17%.
 - Masks of runs from a table; 48 or 200 candidates; storing every result for the carry-save adders. Scalar population counts were slower.
 
+## Fourth round: no gain
+
+One JVM per variant held 16 ranges with updates running, under ZGC, and answered the same queries in turn. The host was busy. The figures
+are CPU time per plan and range relative to the unchanged code, as the median over 10 to 23 pairs; equal variants differ by about 3%.
+Batches are of 36 plans on 16 threads, and took 92 to 103 µs per plan and range.
+
+| Attempt | Batches | Single queries |
+|---|---|---|
+| No shared pass; passes of 36 plans instead of 12 | 0.98; 1.06 to 1.09 | |
+| Shared cursors, but one plan after another | 0.99 | |
+| Overlapping the tag lookups of all 12 plans | 1.01 | |
+| Word codes in the tag cache, for 300 to 1,024 members per chunk; 12% more memory | 0.98 | 0.99 |
+| The same up to 1,600 members | 1.01 | 1.07 |
+| The same from 200 to 1,280 members, with less prefetching; 17% more memory | 1.01 | 0.94 |
+
+A word code is one byte for the first member of each 32-bit word, which a vector rotation decodes; the other members stay in a list. I expected 8%.
+Scattering fell from 19% of the profile to 10%, but decoding took 7% and prefetching 2% more. The code was never committed.
+
+With each plan repeated 12 times in its pass, so that nearly nothing comes from memory, a plan still took 51 µs: 15 for scattering, 18 for the
+bitset loops and 18 for the rest. So perfect sharing would at most halve the time. In ordinary batches the bitset loops take 40%, scattering 17%,
+opening the tags 16% and the window tables 10%. No other method is above 3%.
+
 ## Against the targets
 
 docs/performance.md has the tables. Whole runs of `benchmarks/peers` without pending updates, alternately on the Zen 3, in milliseconds
@@ -186,7 +208,8 @@ RoaringBitmap's time varies more between seeds than ours, and by 17% between two
 
 The targets of 5 times RoaringBitmap and 4 times CRoaring came from a read-only prototype on 2,000 tags, where RoaringBitmap took 22 ms.
 Here fewer of the drawn tags fall in its slow band of 1,000 to 4,000 values, and the benchmark orders each union largest first. A fifth
-of its 12 ms is 2.4 ms, and reading the operands alone takes about 2.
+of its 12 ms is 2.4 ms, and reading the operands alone takes about 2. The only design that came near that, in C, hid the scattering
+behind prefetch instructions (third round). It would need a native library.
 
 ## Keeping vectors out of the heap
 

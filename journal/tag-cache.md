@@ -84,3 +84,23 @@ copy in its range, so a steady stream of deletions gets no gain.
 Two more runs with `--update-seconds 0` and new seeds (41 and 42, commit b632353, load average 27 to 74) gave 5.54 against
 RoaringBitmap's 10.6 ms, and 5.49 against 12.1 ms. So even without pending updates the evaluator is about twice as fast as
 RoaringBitmap, not three times. It reads the operands of Zipf queries at a third of the bandwidth.
+
+## Eviction
+
+A node's cache is full after about a minute of the reference load. The ring then evicted its oldest slabs, which hold the most frequent
+tags, and their new copies evicted the next ones. Now a slab gets a second chance if half of its bytes were read since the last visit.
+
+The method is that of the [evaluator's fourth round](evaluator.md#fourth-round-no-gain), after 81,000 queries:
+
+| Policy | Cache per range, MiB | Batches | Single queries |
+|---|---|---|---|
+| FIFO | 90 | 1 | 1 |
+| **CLOCK** | 90 | 0.90 | 0.78 |
+| No eviction | 148 | 0.91 | 0.92 |
+
+The last row should be the fastest, so the gain for single queries is probably nearer 10%.
+
+On a restarted cluster, the cache then served 94 to 98% of the reads of the 320 densest tags, 36 to 63% up to rank 3,000, and 1% of the rest.
+I suspected the bitsets of ranges that a node evaluates only when it is hedged. With such ranges added to the experiment, neither eviction by
+benefit per byte with admission by size (0.99) nor an unlimited cache (1.00) was faster. Admitting small tags at the fourth read to a full
+cache cost 27%.
