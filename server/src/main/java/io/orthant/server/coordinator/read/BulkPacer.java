@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,14 @@ public final class BulkPacer {
 
     /** Leaves room below the goal of 75 ms for the client's side, and for the time until the rate has fallen. */
     static final long SLOW_COUNT_NANOS = MILLISECONDS.toNanos(30);
+
+    /** At this latency, 300 analysts can no longer send 2,000 counts per second, so a backlog would not drain. */
+    static final long OVERLOADED_COUNT_NANOS = MILLISECONDS.toNanos(150);
+
+    /** For this long after such a count, the rate is divided by {@link #OVERLOAD_DIVISOR}, also below its minimum. */
+    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(500);
+
+    static final int OVERLOAD_DIVISOR = 4;
 
     /** Longer than a slow count, so that one stall halves the rate once. */
     private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
@@ -96,6 +105,7 @@ public final class BulkPacer {
     private long servedNanos;
     private boolean isTimerSet;
     private long lastCountNanos;
+    private long overloadEndNanos;
 
     // The current period.
     private long periodStartNanos;
@@ -112,6 +122,7 @@ public final class BulkPacer {
         cores = maxCores;
         periodStartNanos = loop.getNanoTime();
         lastRefillNanos = periodStartNanos;
+        overloadEndNanos = periodStartNanos;
         lastCountNanos = periodStartNanos - IDLE_NANOS;
         metrics.gauge("orthant.bulk.limit.cores", this, pacer -> pacer.cores);
     }
@@ -134,9 +145,22 @@ public final class BulkPacer {
         startDueSteps();
     }
 
+    /**
+     * Like {@link #submitStep}, for a step that also costs many other nodes {@code clusterCostNanos} in all. Each node has few
+     * of those, so its budget cannot keep hundreds of nodes from starting theirs at once; a random delay does.
+     */
+    void submitWideStep(Kind kind, long costNanos, long clusterCostNanos, RandomGenerator random, Runnable task) {
+        updateRate(loop.getNanoTime());
+        long maxDelayNanos = Math.min(kind.maxWaitNanos, (long) ((double) clusterCostNanos / cores));
+        loop.schedule(random.nextLong(maxDelayNanos + 1), () -> submitStep(kind, costNanos, task));
+    }
+
     /** Records the time of a count that this node has coordinated, or of its share of one. */
     void recordCountLatency(long latencyNanos) {
         lastCountNanos = loop.getNanoTime();
+        if (latencyNanos > OVERLOADED_COUNT_NANOS) {
+            overloadEndNanos = lastCountNanos + OVERLOAD_NANOS;
+        }
         if (latencyNanos > SLOW_COUNT_NANOS && !hasSlowCount) {
             hasSlowCount = true;
             cores = Math.max(minCores, cores / 2);
@@ -167,7 +191,10 @@ public final class BulkPacer {
         long now = loop.getNanoTime();
         updateRate(now);
         budgetNanos = Math.min(
-                budgetNanos + (double) (now - lastRefillNanos) * cores,
+                budgetNanos
+                        + (double) (now - lastRefillNanos)
+                                * cores
+                                / (now - overloadEndNanos < 0 ? OVERLOAD_DIVISOR : 1),
                 Math.max((double) MIN_BURST_COST_NANOS, (double) MAX_TIMER_NANOS * cores));
         lastRefillNanos = now;
         for (StepQueue queue = findDueQueue(now); queue != null; queue = findDueQueue(now)) {

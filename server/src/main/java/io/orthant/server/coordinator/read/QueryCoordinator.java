@@ -62,6 +62,9 @@ public final class QueryCoordinator {
     /** A plan is a count that shares no frame, and a response with a line per range. */
     private static final long PLAN_COST_NANOS = 3 * Export.BLOCK_COST_NANOS;
 
+    /** A request to another node, which usually also needs a new connection. */
+    private static final long REMOTE_COST_NANOS = Export.BLOCK_COST_NANOS / 4;
+
     /** How a request takes part in admission control. */
     private enum Admission {
         /** Takes a slot, and its latency shows the load. */
@@ -289,8 +292,22 @@ public final class QueryCoordinator {
             Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Admission mode = kind == BulkPacer.Kind.EXPORT_START ? Admission.EXEMPT : Admission.COUNTED;
-        loop.execute(() -> bulkPacer.submitStep(
-                kind, costNanos, () -> admitRequest(createContext(options, result), mode, reader, result)));
+        Runnable start = () -> admitRequest(createContext(options, result), mode, reader, result);
+        loop.execute(() -> {
+            int nodeCount = Math.min(
+                    services.view().getNodes().size(),
+                    services.view().getRoutes(options.interval()).size());
+            if (nodeCount > FanOut.DEFAULT.maxDirectNodeCount()) {
+                bulkPacer.submitWideStep(
+                        kind,
+                        costNanos,
+                        nodeCount * REMOTE_COST_NANOS,
+                        services.environment().random(),
+                        start);
+            } else {
+                bulkPacer.submitStep(kind, costNanos, start);
+            }
+        });
         return result;
     }
 

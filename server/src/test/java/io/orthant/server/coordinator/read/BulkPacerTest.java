@@ -44,6 +44,34 @@ class BulkPacerTest {
     }
 
     @Test
+    void fallsBelowTheMinimumRateWhileCountsAreOverloaded() {
+        startCounts(2 * BulkPacer.OVERLOADED_COUNT_NANOS);
+        keepStepsWaiting(Kind.EXPORT_START, MILLISECOND);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(measureRate(Kind.EXPORT_START))
+                .isCloseTo(MIN_STEPS_PER_SECOND / BulkPacer.OVERLOAD_DIVISOR, withinPercentage(15));
+    }
+
+    @Test
+    void spreadsWideStepsOnlyWhileCountsRun() {
+        Runnable submitter = () -> IntStream.range(0, 100)
+                .forEach(_ -> pacer.submitWideStep(
+                        Kind.EXPORT_START,
+                        0,
+                        200 * MILLISECOND,
+                        simulation.getRandom(),
+                        () -> startedCounts[Kind.EXPORT_START.ordinal()]++));
+        loop.execute(submitter);
+        assertThat(measureRate(Kind.EXPORT_START)).isEqualTo(100);
+
+        startCounts(2 * BulkPacer.SLOW_COUNT_NANOS);
+        loop.execute(submitter);
+
+        assertThat(measureRate(Kind.EXPORT_START)).isBetween(10, 40);
+    }
+
+    @Test
     void startsSlowlyGrowsWhileCountsAreFastAndFallsQuickly() {
         startCounts(MILLISECOND);
         keepStepsWaiting(Kind.EXPORT_START, MILLISECOND);

@@ -50,7 +50,7 @@ class NodeCellsTest {
     }
 
     @Test
-    void rolesShareNoCandidateAndSpreadOverTheZones() {
+    void rolesOfACellShareTheirZoneButNoCandidate() {
         ModelCluster cluster = new ModelCluster().addNodes(201, 3);
         NodeCells cells = cluster.createCells();
         List<String> allCandidates = new ArrayList<>();
@@ -61,6 +61,11 @@ class NodeCellsTest {
                         role.listCandidates(cells, cellIndex).subList(0, CellRole.OWN_CANDIDATE_COUNT);
                 assertThat(candidates).map(cluster::getZone).doesNotHaveDuplicates();
                 allCandidates.addAll(candidates);
+                assertThat(candidates.stream().map(cluster::getZone))
+                        .isEqualTo(CellRole.AGGREGATOR.listCandidates(cells, cellIndex).stream()
+                                .limit(candidates.size())
+                                .map(cluster::getZone)
+                                .toList());
                 usualZones.add(cluster.getZone(candidates.getFirst()));
             }
             assertThat(usualZones.subList(0, 3)).doesNotHaveDuplicates();

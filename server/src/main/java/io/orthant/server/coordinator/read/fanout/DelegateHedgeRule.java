@@ -20,6 +20,12 @@ final class DelegateHedgeRule implements HedgeRule {
     /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
     private static final long SUBSTITUTE_SILENCE_NANOS = MILLISECONDS.toNanos(600);
 
+    /**
+     * A delegate that answers probes hedges its own requests, so it is usually late because its cell is overloaded, and a second
+     * delegate would double that load. Beyond this delay it may rather be cut off from its cell.
+     */
+    private static final long FAR_BEHIND_NANOS = MILLISECONDS.toNanos(1_000);
+
     /** Bulk work can wait, and its delegate may be accepting hundreds of connections. */
     private static final long BULK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
 
@@ -41,18 +47,19 @@ final class DelegateHedgeRule implements HedgeRule {
         if (!batch.isInBurst() && timing.isProbeDue(usualNanos)) {
             detector.probeLateNode(nodeId, timing.ageNanos());
         }
-        if (isUnresponsive(nodeId, attempt.isSubstitute(), timing.typicalNanos())) {
+        // One slow probe must not repeat the whole backlog of an overloaded cell.
+        if (isUnresponsive(nodeId, attempt.isSubstitute(), Math.max(timing.typicalNanos(), timing.ageNanos() / 3))) {
             return Decision.HEDGE;
         }
         boolean isFarBehind =
-                timing.ageNanos() > 4 * Math.max(timing.expectedNanos(), timing.typicalNanos()) + MAX_TIMEOUT_NANOS;
+                timing.ageNanos() > 4 * Math.max(timing.expectedNanos(), timing.typicalNanos()) + FAR_BEHIND_NANOS;
         return isFarBehind && !attempt.isSubstitute() ? Decision.HEDGE_WITH_TOKEN : Decision.WAIT;
     }
 
-    boolean isUnresponsive(String nodeId, boolean isSubstitute, long typicalNanos) {
+    boolean isUnresponsive(String nodeId, boolean isSubstitute, long latencyNanos) {
         // isSuspected probes the node, which lets a silent substitute return.
         return isSubstitute
                 ? detector.isSilent(nodeId, SUBSTITUTE_SILENCE_NANOS) && detector.isSuspected(nodeId)
-                : detector.isProbeOverdue(nodeId, Math.clamp(typicalNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS));
+                : detector.isProbeOverdue(nodeId, Math.clamp(latencyNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS));
     }
 }

@@ -28,6 +28,8 @@ public final class QuorumReader {
     final Map<Long, String> fallbackEvaluators = new HashMap<>();
 
     private final int maxDirectNodeCount;
+    private long capacityCheckNanos = -1;
+    private boolean hadSpareCapacity;
 
     /** In a cluster of up to {@code maxDirectNodeCount} nodes, every node coordinates its own queries. */
     public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, int maxDirectNodeCount) {
@@ -59,8 +61,13 @@ public final class QuorumReader {
         return seesBacklogs() && backlogs.hasComparableBacklog(nodeId, lateNodeId, loop.getNanoTime());
     }
 
+    /** Computed once per tick, since in an overload hundreds of late requests ask on each. */
     private boolean hasSpareCapacity() {
-        return seesBacklogs() && backlogs.hasSpareCapacity(loop.getNanoTime());
+        if (capacityCheckNanos != ticker.getObservedNanos()) {
+            capacityCheckNanos = ticker.getObservedNanos();
+            hadSpareCapacity = seesBacklogs() && backlogs.hasSpareCapacity(loop.getNanoTime());
+        }
+        return hadSpareCapacity;
     }
 
     /** Starts a round for {@code batch}, and returns the number of messages that this took. */

@@ -179,8 +179,8 @@ final class RangeRead {
 
     private void addUnattestedMembers(RangeDescriptor descriptor, List<String> attesters) {
         // While a late node may still answer, each refusal of a stopped one would only lengthen the backoff.
-        boolean skipsStopped =
-                attempts.stream().anyMatch(attempt -> attempt.isOpen() && !isStopped(attempt.getNodeId()));
+        boolean skipsStopped = hasMajorityAttested()
+                || attempts.stream().anyMatch(attempt -> attempt.isOpen() && !isStopped(attempt.getNodeId()));
         for (Member member : descriptor.configuration().members()) {
             if (evidence.findAttestation(member, descriptor) == null
                     && !(skipsStopped && isStopped(member.nodeId()))

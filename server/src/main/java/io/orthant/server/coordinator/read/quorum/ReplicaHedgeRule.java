@@ -15,6 +15,9 @@ final class ReplicaHedgeRule implements HedgeRule {
 
     private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
 
+    /** A node that is suspected for its slow workers still attests at once. */
+    private static final long ATTESTER_SILENCE_NANOS = MILLISECONDS.toNanos(5);
+
     private final FailureDetector detector;
 
     private final BooleanSupplier hasSpareCapacity;
@@ -33,7 +36,7 @@ final class ReplicaHedgeRule implements HedgeRule {
         }
         boolean isSuspected = detector.isSuspected(nodeId);
         long silenceNanos = Math.clamp(2 * timing.typicalNanos(), MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
-        if (isSuspected && (!attempt.isExpensive() || detector.isSilent(nodeId, silenceNanos))) {
+        if (isSuspected && detector.isSilent(nodeId, attempt.isExpensive() ? silenceNanos : ATTESTER_SILENCE_NANOS)) {
             return Decision.HEDGE;
         }
         if (batch.isInBurst()) {

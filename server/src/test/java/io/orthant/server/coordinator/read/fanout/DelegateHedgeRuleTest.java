@@ -49,11 +49,24 @@ class DelegateHedgeRuleTest {
     void keepsADelegateThatAnswersProbesUntilItIsFarBehind() {
         List<HedgePolicy.Attempt> attempts = startRound();
 
-        simulation.runFor(Duration.ofMillis(190));
+        simulation.runFor(Duration.ofMillis(990));
         assertThat(attempts).allMatch(HedgePolicy.Attempt::isAwaited);
 
         simulation.runFor(Duration.ofMillis(20));
         assertThat(attempts).noneMatch(HedgePolicy.Attempt::isAwaited);
+    }
+
+    @Test
+    void keepsOldRequestsAtADelegateWhoseProbesSlowDown() {
+        List<HedgePolicy.Attempt> attempts = startRound();
+        simulation.runFor(Duration.ofMillis(200));
+
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, _) -> Duration.ofMillis(25).toNanos());
+        simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(attempts).allMatch(HedgePolicy.Attempt::isAwaited);
     }
 
     @Test
