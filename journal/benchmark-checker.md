@@ -49,3 +49,12 @@ hide in them, so the run ends by comparing the size of every tag exactly.
 
 - Giving the load generator 60% of the memory made ZGC warn about `vm.max_map_count`. The default of 25% is enough, because
   the replay makes several passes if the updates do not fit.
+
+## Out of memory on `full`
+
+One check on 200 machines ran out of memory, after overloads in which thousands of updates had failed. Its log was lost. I suspected the pairs
+of the replay, but 40,000 requests in a heap of 1 GiB passed, and 280,000 in 8 GiB kept under a third of it live. The only unbounded part was
+each answer's list of concurrent requests, which is now two indexes into the order of sending. That this was the cause is not confirmed. The
+result file is now also written before the check, so that a failed check does not lose the latencies.
+
+Since then, 392,000 answers of `full` took 4 minutes on 12 machines of 8 cores.

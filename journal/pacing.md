@@ -60,3 +60,21 @@ settings for writes:
 - Send the commit round to one follower only, or drop it with the three-voter shortcut.
 - Use about 400 ranges instead of 800, which halves both the peers of a node and the tag lookups of a count.
 - Give aggregators no ranges to evaluate.
+
+## Pacing of reads is not the latency
+
+The count p50 on 200 machines is over 40 ms even at 300 counts/s, and a root and an aggregator each pause for 7 to 9 ms, so pacing was the
+suspect. On 36 machines the pauses changed every 6 s, three windows each; answers were not checked. The two rates ran different builds.
+
+| Counts/s | Pause | Count p50, ms | p90 | p99 |
+|---|---|---|---|---|
+| 2,000 | Half, at the aggregator | 56 | 119 | 190 |
+| 2,000 | **Unchanged** | 43 | 85 | 228 |
+| 2,000 | Double, at the aggregator | 50 | 67 | 91 |
+| 2,400 | **Unchanged** | 52 | 84 | 134 |
+| 2,400 | Double, at both | 60 | 80 | 112 |
+
+Shorter pauses cost more in messages than they save. Doubling both adds 8 ms, so today's are about 8 of the 52 ms. It shortens the tail, but
+lowered saturation on 45 machines from 3,222 to 3,560 counts/s to 2,798 to 3,154, so the pauses stay. The rest of the latency is four round
+trips, of which two wait for the slowest of many nodes. On these machines an event loop waits for a core almost as long as it runs: 0.11
+against 0.12 cores on the median of 200.

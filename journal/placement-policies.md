@@ -89,3 +89,29 @@ their own copies.
   and repair skipped the reserved range, so neither finished.
 - A node that joined in the cluster's first moments stored a route but no address, and never joined again after a restart
   (1 seed in 25,000).
+
+## A first load onto hundreds of nodes
+
+On 990 machines one node held 130 replicas, and the load stalled ([scale-runs.md](scale-runs.md)). `FirstLoadTest` reproduces the pile-up
+with 160 simultaneous imports on a slow simulated network, and showed three causes.
+
+| Cause | Change |
+|---|---|
+| Every range was cut from one empty range, on the controller's node, and left it from there | From 64 nodes on, an empty range moves before it is cut, if it is on the controller's node or its leader would have over eight unplaced ranges. From 256 nodes on, the controller's node gets no new replica |
+| An import stopped waiting after 45 s, although placement was progressing. A range with data is never placed again | It waits until no import has become ready for 45 s |
+| It also stopped after two unanswered reports, which an overloaded controller causes | It waits for ten |
+
+| 300 simulated nodes, up to 20 ms per message | Most replicas on a node | Time until all 160 are ready |
+|---|---|---|
+| Before | 162 | 9.1 s |
+| After | 13 | 4.5 s |
+
+The simulator has no CPU cost, and the load was not repeated on 990 machines.
+
+## Restarts split ranges
+
+A restart of all 200 machines had split 74 ranges. I had blamed the evaluation time of cold code. But that is about the number of ranges in the
+newest IDs, which take the most writes, and a replica counted the replay of its log as writes. A simulated restart with slow workers split a
+range that had only half of the required write rate. Only a leader that has applied an entry of its term now measures, which also excludes a
+follower's catch-up. The restart was not repeated on 200 machines. 36 machines kept their
+157 ranges through one.

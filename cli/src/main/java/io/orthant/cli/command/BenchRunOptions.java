@@ -94,20 +94,7 @@ final class BenchRunOptions {
             double defaultCountsPerSecond,
             PrintWriter output)
             throws IOException {
-        int stepCount = Stream.of(durationsSeconds, countRates, updateRates, exportCounts, stalledExportCounts)
-                .mapToInt(List::size)
-                .reduce(1, Math::max);
-        List<LoadSettings> steps = IntStream.range(0, stepCount)
-                .mapToObj(index -> new LoadSettings(
-                        warmUpSeconds,
-                        getStepValue(durationsSeconds, index, 60.0),
-                        getStepValue(countRates, index, defaultCountsPerSecond),
-                        getStepValue(updateRates, index, LoadSettings.REFERENCE_UPDATES_PER_SECOND),
-                        connectionCount,
-                        burstSize,
-                        getStepValue(exportCounts, index, 0),
-                        getStepValue(stalledExportCounts, index, 0)))
-                .toList();
+        List<LoadSettings> steps = listSteps(defaultCountsPerSecond);
         if (saturatedKind != null && steps.size() > 1) {
             throw new IllegalArgumentException("--saturate needs one initial rate, but got " + steps.size());
         }
@@ -131,6 +118,23 @@ final class BenchRunOptions {
         report.printCheck(result.check());
         writeResult(result, group);
         return result.check().wrongCount() == 0 ? 0 : 1;
+    }
+
+    List<LoadSettings> listSteps(double defaultCountsPerSecond) {
+        int stepCount = Stream.of(durationsSeconds, countRates, updateRates, exportCounts, stalledExportCounts)
+                .mapToInt(List::size)
+                .reduce(1, Math::max);
+        return IntStream.range(0, stepCount)
+                .mapToObj(index -> new LoadSettings(
+                        warmUpSeconds,
+                        getStepValue(durationsSeconds, index, 60.0),
+                        getStepValue(countRates, index, defaultCountsPerSecond),
+                        getStepValue(updateRates, index, LoadSettings.REFERENCE_UPDATES_PER_SECOND),
+                        connectionCount,
+                        burstSize,
+                        getStepValue(exportCounts, index, 0),
+                        getStepValue(stalledExportCounts, index, 0)))
+                .toList();
     }
 
     private void writeResult(BenchmarkResult result, ClientGroup group) throws IOException {
