@@ -66,6 +66,11 @@ and 0.177 ms without it, and of 0.181, 0.180 and 0.173 ms with it.
 What remains is damage that restores the very state before the write (zeros or a shorter file), together with a power loss that
 undoes the marker. That disk equals one whose fsync never finished, so only a second fsync could tell them apart.
 
+**The marker is now fsynced too.** The simulator produced that remaining case within 26,000 seeds, and it lost an acknowledged write. With
+the second fsync, the marker alone decides: a batch that it covers must be intact, and nothing has relied on a later one. So the sector rule, the
+test for a flipped bit and the steps at sector boundaries were all removed; commit 2fa23d4 has them. A copy whose marker is ahead of its log has
+certainly lost batches as well. [update-cost.md](update-cost.md) has the cost.
+
 ## Zeros ahead of the log
 
 Writes of 9 KB with `fdatasync`, ext4, on a busy 32-core machine; three alternating runs of 3 s, in ms:

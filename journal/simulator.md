@@ -115,7 +115,7 @@ option must act on the other one.
 With the fix applied to commit e7f6eb4, seed 29471 runs through the same faults and passes. The regression test fails without any one of
 the installation, the wider proof, the withheld attestation and the tombstone check.
 
-## A loss that remains: an erased last batch after a power loss
+## An erased last batch after a power loss
 
 At commit 2fa23d4, **seed 21608 fails `ANSWER`**; the other 22,999 of seeds 3,001 to 23,000 and 28,001 to 31,000 pass. It fails in the
 same way without that commit and its parent.
@@ -125,9 +125,8 @@ same way without that commit and its parent.
 3. The simulator erases the end of the log of n3, which then reads as intact through batch 218.
 4. Node n2 is cut off, and n1 and n3 answer a count wrongly.
 
-This is the [remaining case](shared-log.md#damage-to-the-last-batch) of the log's rules, and a limit in `docs/guarantees.md`: the disk of
-n3 equals one whose fsync never finished. An fsync of the marker before each response should close it, at two fsyncs per batch in place of
-one. That was not built or measured. The simulator is unchanged, so long runs can fail in this way.
+The disk of n3 equals one whose fsync never finished, so no rule could have told them apart. A node now
+[fsyncs the marker](shared-log.md#damage-to-the-last-batch) before it responds. The simulator is unchanged.
 
 ## Wrong alarms of the checks
 

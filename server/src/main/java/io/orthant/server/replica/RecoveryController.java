@@ -61,10 +61,6 @@ final class RecoveryController {
                 LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
                 beginRecovery(store, replicas, StateLoss.SUSPECTED);
             }
-            case INVALID_END -> {
-                LOGGER.warn("The log's last batch is invalid; the replicas take no part until they have caught up");
-                beginRecovery(store, replicas, StateLoss.SUSPECTED);
-            }
             case LOST_END -> {
                 LOGGER.error("The end of the log was fsynced but is damaged or missing; the replicas take no part until"
                         + " they have caught up. A range without other replicas needs a backup or --accept-data-loss");

@@ -8,8 +8,9 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file with the sequence of the last fsynced batch (u64) and its CRC-32C (u32). It is not fsynced itself, so after a power
- * loss it is a lower bound. A log that ends before it has lost durable batches. See journal/shared-log.md.
+ * A file with the sequence of the last fsynced batch (u64) and its CRC-32C (u32). It is fsynced after that batch and before
+ * anything relies on it. So a log that ends earlier has lost batches, and a later invalid batch is a torn write. See
+ * journal/shared-log.md.
  */
 final class EndMarker {
     static final String FILE_NAME = "log-end";
@@ -38,11 +39,10 @@ final class EndMarker {
         if (file == null) {
             file = disk.createFile(FILE_NAME);
             file.write(encodeSequence(sequence));
-            // The previous file may be ahead of a log that lost batches, so it must not reappear after a power loss.
-            file.sync();
         } else {
             file.overwriteStart(encodeSequence(sequence));
         }
+        file.sync();
     }
 
     private static ByteBuffer encodeSequence(long sequence) {

@@ -6,8 +6,6 @@ public enum LogCondition {
     INTACT,
     /** The newest file is not the one that was written, so the directory may be an old copy. */
     COPIED,
-    /** The dropped last batch is invalid although all its sectors were written: damage, or a tear within a sector. */
-    INVALID_END,
-    /** The log ends before a batch that was fsynced, or that was written in full and has a flipped bit. */
+    /** The log ends before a batch that was fsynced. */
     LOST_END
 }

@@ -13,15 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes, writes and fsyncs batches, one at a time, on the log's thread. */
 final class LogFileWriter {
-    /** A disk passes a write of at most this size to the kernel in one call. */
-    private static final int MAX_UNSPLIT_BYTES = 1 << 20;
-
     private final Disk disk;
     private final RecordCodec codec;
     private final EndMarker endMarker;
     private Disk.@Nullable OutputFile file;
     private long fileNumber;
-    private long fileBytes;
     private long identityHash;
 
     LogFileWriter(Disk disk, RecordCodec codec) {
@@ -51,36 +47,18 @@ final class LogFileWriter {
                     oldestNeededFile,
                     identityHash,
                     bodyLength,
-                    Checksums.computeCrc32c(body),
-                    LogFormat.countZeroSectors(body, fileBytes + LogFormat.HEADER_BYTES));
+                    Checksums.computeCrc32c(body));
             buffer.writeZero((int) LogFormat.align(bodyLength) - bodyLength);
             buffer.setBytes(0, header.encode());
-            for (ByteBuffer bytes : splitAtSector(buffer.nioBuffer(), fileBytes)) {
-                while (bytes.hasRemaining()) {
-                    output.write(bytes);
-                }
+            for (ByteBuffer bytes = buffer.nioBuffer(); bytes.hasRemaining(); ) {
+                output.write(bytes);
             }
             output.sync();
             endMarker.writeSequence(sequence);
-            fileBytes += buffer.writerIndex();
             return buffer.writerIndex();
         } finally {
             buffer.release();
         }
-    }
-
-    /**
-     * A disk divides a long write into steps of whole sectors, and fsyncs between them. Unless that write starts at a sector
-     * boundary, a power loss can thus leave a partly written sector, which the reader takes for damage.
-     */
-    static List<ByteBuffer> splitAtSector(ByteBuffer batch, long fileOffset) {
-        if (batch.remaining() <= MAX_UNSPLIT_BYTES) {
-            return List.of(batch);
-        }
-        int firstLength = MAX_UNSPLIT_BYTES / 2 - (int) (fileOffset % LogFormat.SECTOR_BYTES);
-        return List.of(
-                batch.slice(batch.position(), firstLength),
-                batch.slice(batch.position() + firstLength, batch.remaining() - firstLength));
     }
 
     private Disk.OutputFile openFile(long targetFileNumber) throws IOException {
@@ -91,7 +69,6 @@ final class LogFileWriter {
             String name = LogFormat.toFileName(targetFileNumber);
             file = disk.createLogFile(name);
             fileNumber = targetFileNumber;
-            fileBytes = 0;
             identityHash = LogFormat.hashIdentity(disk.getFileIdentity(name));
         }
         return file;

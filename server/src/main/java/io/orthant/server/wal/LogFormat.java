@@ -14,12 +14,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * batch  = header, record*, zero padding to 8 bytes
  * header = magic u32, version u32, salt u64, sequence u64, oldest needed file u64, file identity hash u64,
- *          body length u32, body CRC-32C u32, zero sector count u32, header CRC-32C u32
+ *          body length u32, body CRC-32C u32, reserved u32, header CRC-32C u32
  * record = length u32, bytes
  * </pre>
  *
- * The salt is random per file, so that user data inside a torn batch cannot pass for a header. A torn write leaves sectors of
- * zeros, so the header counts those that the body has by itself. Release 0.1.0 wrote 0 there.
+ * The salt is random per file, so that user data inside a torn batch cannot pass for a header.
  */
 final class LogFormat {
     static final String FILE_PREFIX = "wal-";
@@ -28,11 +27,6 @@ final class LogFormat {
     static final int ALIGNMENT = 8;
 
     private static final int MAGIC = 0x4c41574f;
-
-    /** The smallest unit that a disk writes atomically. */
-    static final int SECTOR_BYTES = 512;
-
-    private static final MemorySegment ZERO_SECTOR = MemorySegment.ofArray(new byte[SECTOR_BYTES]);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     record Header(
@@ -42,12 +36,11 @@ final class LogFormat {
             long oldestNeededFile,
             long identityHash,
             int bodyLength,
-            int bodyChecksum,
-            int zeroSectorCount) {
+            int bodyChecksum) {
         ByteBuffer encode() {
             ByteBuffer buffer = allocate(HEADER_BYTES);
             buffer.putInt(MAGIC).putInt(version).putLong(salt).putLong(sequence).putLong(oldestNeededFile);
-            buffer.putLong(identityHash).putInt(bodyLength).putInt(bodyChecksum).putInt(zeroSectorCount);
+            buffer.putLong(identityHash).putInt(bodyLength).putInt(bodyChecksum).putInt(0);
             return buffer.putInt(Checksums.computeCrc32c(buffer.slice(0, buffer.position())))
                     .flip();
         }
@@ -79,19 +72,6 @@ final class LogFormat {
         return file.asSlice(offset, length).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Counts the sectors whose part of {@code bytes}, which start at {@code fileOffset}, is all zeros. */
-    static int countZeroSectors(ByteBuffer bytes, long fileOffset) {
-        MemorySegment extent = MemorySegment.ofBuffer(bytes);
-        int count = 0;
-        for (long start = 0, end; start < extent.byteSize(); start = end) {
-            end = Math.min(extent.byteSize(), start + SECTOR_BYTES - (fileOffset + start) % SECTOR_BYTES);
-            if (MemorySegment.mismatch(extent, start, end, ZERO_SECTOR, 0, end - start) < 0) {
-                count++;
-            }
-        }
-        return count;
-    }
-
     /** Returns the header at {@code offset}, or null if there is no intact one. */
     static @Nullable Header readHeader(MemorySegment file, long offset) {
         if (offset + HEADER_BYTES > file.byteSize() || file.get(INT, offset) != MAGIC) {
@@ -109,7 +89,6 @@ final class LogFormat {
                 buffer.getLong(),
                 buffer.getLong(),
                 buffer.getLong(),
-                buffer.getInt(),
                 buffer.getInt(),
                 buffer.getInt());
     }

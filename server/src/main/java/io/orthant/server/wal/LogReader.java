@@ -22,12 +22,6 @@ public final class LogReader {
 
     private record Batch(Header header, ByteBuffer body) {}
 
-    /**
-     * @param hasInvalidEnd whether a batch follows whose errors no unwritten sector explains
-     * @param hasFlippedBit whether one flipped bit explains them
-     */
-    private record FileContent(List<Batch> batches, boolean hasInvalidEnd, boolean hasFlippedBit) {}
-
     private LogReader() {}
 
     public static Content readLog(Disk disk) throws IOException {
@@ -37,13 +31,8 @@ public final class LogReader {
         }
         long nextFileNumber = LogFormat.toFileNumber(names.getLast()) + 1;
         long markedSequence = EndMarker.readSequence(disk);
-        boolean hasInvalidEnd = false;
-        boolean hasFlippedBit = false;
         for (String name : names.reversed()) {
-            FileContent file = readFile(disk, name);
-            hasInvalidEnd |= file.hasInvalidEnd();
-            hasFlippedBit |= file.hasFlippedBit();
-            List<Batch> batches = file.batches();
+            List<Batch> batches = readBatches(disk, name);
             if (batches.isEmpty()) {
                 continue;
             }
@@ -53,27 +42,22 @@ public final class LogReader {
                 if (!names.contains(olderName)) {
                     throw new CorruptLogException("log file " + olderName + " is missing");
                 }
-                List<Batch> olderBatches = readFile(disk, olderName).batches();
+                List<Batch> olderBatches = readBatches(disk, olderName);
                 long nextSequence = batches.getFirst().header().sequence();
                 if (olderBatches.isEmpty() || olderBatches.getLast().header().sequence() != nextSequence - 1) {
                     throw new CorruptLogException("log file " + olderName + " lacks batch " + (nextSequence - 1));
                 }
                 batches.addAll(0, olderBatches);
             }
-            LogCondition condition;
-            if (hasFlippedBit) {
+            LogCondition condition = LogCondition.INTACT;
+            if (last.sequence() < markedSequence) {
                 condition = LogCondition.LOST_END;
             } else if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
-                // The files of a copy may stem from different moments, so its marker proves nothing.
                 condition = LogCondition.COPIED;
-            } else if (last.sequence() < markedSequence) {
-                condition = LogCondition.LOST_END;
-            } else {
-                condition = hasInvalidEnd ? LogCondition.INVALID_END : LogCondition.INTACT;
             }
             return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition);
         }
-        if (hasInvalidEnd || markedSequence > 0) {
+        if (markedSequence > 0) {
             throw new CorruptLogException("no log file starts with an intact batch");
         }
         return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT);
@@ -84,20 +68,13 @@ public final class LogReader {
         return disk.listFiles(LogFormat.FILE_PREFIX);
     }
 
-    private static FileContent readFile(Disk disk, String name) throws IOException {
+    private static List<Batch> readBatches(Disk disk, String name) throws IOException {
         MemorySegment file = disk.mapFile(name);
         List<Batch> batches = new ArrayList<>();
         long offset = 0;
-        boolean hasInvalidEnd = false;
-        boolean hasFlippedBit = false;
         while (offset + LogFormat.HEADER_BYTES <= file.byteSize()) {
             Header header = LogFormat.readHeader(file, offset);
             if (header == null) {
-                ByteBuffer bytes = LogFormat.slice(file, offset, LogFormat.HEADER_BYTES);
-                int checksumOffset = LogFormat.HEADER_BYTES - Integer.BYTES;
-                hasInvalidEnd = LogFormat.countZeroSectors(bytes, offset) == 0;
-                hasFlippedBit = hasInvalidEnd
-                        && BitFlips.hasFlippedBit(bytes.slice(0, checksumOffset), bytes.getInt(checksumOffset));
                 break;
             }
             if (header.version() != LogFormat.VERSION) {
@@ -110,8 +87,6 @@ public final class LogReader {
             }
             ByteBuffer body = LogFormat.slice(file, bodyOffset, header.bodyLength());
             if (Checksums.computeCrc32c(body) != header.bodyChecksum()) {
-                hasInvalidEnd = LogFormat.countZeroSectors(body, bodyOffset) <= header.zeroSectorCount();
-                hasFlippedBit = hasInvalidEnd && BitFlips.hasFlippedBit(body, header.bodyChecksum());
                 break;
             }
             batches.add(new Batch(header, body));
@@ -125,7 +100,7 @@ public final class LogReader {
                 throw new CorruptLogException("log file " + name + " is damaged at offset " + offset);
             }
         }
-        return new FileContent(batches, hasInvalidEnd, hasFlippedBit);
+        return batches;
     }
 
     private static List<ByteBuffer> splitRecords(List<Batch> batches) {

@@ -227,18 +227,15 @@ class ReplicaHostTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void damagedLastBatchLosesNoWriteWhileTheLeaderIsDown(boolean keepsMarker) {
+    @ValueSource(bytes = {0, 0x5A})
+    void damagedLastBatchLosesNoWriteWhileTheLeaderIsDown(byte fillByte) {
         simulation.runFor(Duration.ofSeconds(3));
         // Only n1 and n2 get the write, and n3 does not learn the position of n2.
         simulation.getNetwork().isolateNode("n3");
         assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
         stopNode("n1");
-        machines.get("n2").killProcess();
-        editNewestLogFile("n2", ReplicaHostTest::damageEnd);
-        if (!keepsMarker) {
-            machines.get("n2").getDisk().deleteFile("log-end");
-        }
+        machines.get("n2").cutPower();
+        editNewestLogFile("n2", content -> overwriteEnd(content, fillByte));
         simulation.getNetwork().healLinks();
         startNode("n2");
         simulation.runFor(Duration.ofSeconds(10));
@@ -298,15 +295,12 @@ class ReplicaHostTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void onlyReplicaWithADamagedLastBatchWaitsUntilTheLossIsAccepted(boolean keepsMarker) {
+    @ValueSource(bytes = {0, 0x5A})
+    void onlyReplicaWithADamagedLastBatchWaitsUntilTheLossIsAccepted(byte fillByte) {
         changeMembers(0, "n1");
         addUsers(0, 10);
-        machines.get("n1").killProcess();
-        editNewestLogFile("n1", keepsMarker ? ReplicaHostTest::damageEnd : ReplicaHostTest::flipBitAtEnd);
-        if (!keepsMarker) {
-            machines.get("n1").getDisk().deleteFile("log-end");
-        }
+        machines.get("n1").cutPower();
+        editNewestLogFile("n1", content -> overwriteEnd(content, fillByte));
         startNode("n1");
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(hosts.get("n1").findReplica(0).attest()).isNull();
@@ -531,15 +525,8 @@ class ReplicaHostTest {
         disk.setContent(name, edit.apply(disk.getContent(name)));
     }
 
-    private static byte[] damageEnd(byte[] content) {
-        Arrays.fill(content, content.length - 16, content.length, (byte) 0x5A);
-        return content;
-    }
-
-    /** Skips the padding of the last batch, and leaves a nonzero byte. */
-    private static byte[] flipBitAtEnd(byte[] content) {
-        int offset = content.length - Long.BYTES;
-        content[offset] ^= (byte) (content[offset] == 1 ? 2 : 1);
+    private static byte[] overwriteEnd(byte[] content, byte fillByte) {
+        Arrays.fill(content, content.length - 24, content.length, fillByte);
         return content;
     }
 

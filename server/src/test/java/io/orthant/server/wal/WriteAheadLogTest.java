@@ -8,11 +8,9 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +77,7 @@ class WriteAheadLogTest {
     @Test
     void ignoresALastBatchWithAnySubsetOfUnwrittenSectors() throws IOException {
         byte[] content = writeLargeBatches();
+        new EndMarker(environment.disk()).writeSequence(1);
         int batchStart = content.length / 2;
         int firstSector = batchStart / SECTOR_BYTES;
         int sectorCount = Math.ceilDiv(content.length, SECTOR_BYTES) - firstSector;
@@ -96,48 +95,17 @@ class WriteAheadLogTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 9, SECTOR_BYTES})
-    void reportsDamageAnywhereInAnUnmarkedLastBatch(int damagedBytes) throws IOException {
+    void reportsDamageAnywhereInTheLastBatchEvenOfACopy(int damagedBytes) throws IOException {
         byte[] content = writeLargeBatches();
+        machine.getDisk().restoreImage(machine.getDisk().copyImage(), false);
         for (int start = content.length / 2; start < content.length - LogFormat.ALIGNMENT; start++) {
             byte[] damaged = content.clone();
             for (int offset = start; offset < Math.min(content.length, start + damagedBytes); offset++) {
                 damaged[offset] ^= 0x24;
             }
             machine.getDisk().setContent(FIRST_FILE, damaged);
-            assertThat(readCondition()).isEqualTo(LogCondition.INVALID_END);
+            assertThat(readCondition()).isEqualTo(LogCondition.LOST_END);
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void tellsAFlippedBitInAnUnmarkedLastBatchFromAnUnwrittenByte(boolean isCopy) throws IOException {
-        writeItems(2, Long.MAX_VALUE);
-        new EndMarker(environment.disk()).writeSequence(1);
-        machine.getDisk().restoreImage(machine.getDisk().copyImage(), !isCopy);
-        byte[] content = environment.disk().readFile(FIRST_FILE);
-        int bodyLength = LogFormat.readHeader(environment.disk().mapFile(FIRST_FILE), BATCH_BYTES)
-                .bodyLength();
-        LogCondition suspected = isCopy ? LogCondition.COPIED : LogCondition.INVALID_END;
-        for (int offset = BATCH_BYTES; offset < BATCH_BYTES + LogFormat.HEADER_BYTES + bodyLength; offset++) {
-            for (int bit = 0; bit < Byte.SIZE; bit++) {
-                byte[] damaged = content.clone();
-                damaged[offset] ^= (byte) (1 << bit);
-                machine.getDisk().setContent(FIRST_FILE, damaged);
-                assertThat(readCondition()).isEqualTo(damaged[offset] == 0 ? suspected : LogCondition.LOST_END);
-            }
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 8, 504, 4088})
-    void longWriteStartsAtASectorBoundary(long fileOffset) {
-        ByteBuffer batch = ByteBuffer.allocate(5 << 20);
-        new SplittableRandom(1).nextBytes(batch.array());
-        List<ByteBuffer> writes = LogFileWriter.splitAtSector(batch, fileOffset);
-        int firstLength = writes.getFirst().remaining();
-        assertThat((fileOffset + firstLength) % SECTOR_BYTES).isZero();
-        assertThat(writes)
-                .containsExactly(batch.slice(0, firstLength), batch.duplicate().position(firstLength));
     }
 
     @Test
@@ -202,13 +170,12 @@ class WriteAheadLogTest {
         }
     }
 
-    /** Writes two batches of several sectors, some all zeros, and marks only the first, as after a power loss. */
+    /** Writes two batches of several sectors, some all zeros. */
     private byte[] writeLargeBatches() throws IOException {
         padding = new byte[2000];
         Arrays.fill(padding, (byte) 0x77);
         Arrays.fill(padding, 500, 1600, (byte) 0);
         writeItems(2, Long.MAX_VALUE);
-        new EndMarker(environment.disk()).writeSequence(1);
         return environment.disk().readFile(FIRST_FILE);
     }
 
