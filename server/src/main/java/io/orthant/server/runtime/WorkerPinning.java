@@ -13,9 +13,16 @@ final class WorkerPinning {
     /** A task waits this long only if no worker was idle. */
     static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    /** Above this share of late tasks the backlog is lasting, and pinned workers would leave no CPU idle for the writes. */
+    private static final double MAX_LATE_SHARE = 0.15;
+
+    /** About two seconds of a busy worker's tasks, and many times those of a burst. */
+    static final int LATE_SHARE_SAMPLE_COUNT = 4_096;
+
     private static final class Worker {
         final BitSet ownCpu = new BitSet();
         boolean isPinned;
+        double lateShare;
     }
 
     private final BitSet allowedCpus =
@@ -44,7 +51,9 @@ final class WorkerPinning {
             return;
         }
         Worker worker = workers.get();
-        boolean shouldPin = queueNanos >= BACKLOG_NANOS || (worker.isPinned && hasQueuedTasks);
+        boolean isLate = queueNanos >= BACKLOG_NANOS;
+        worker.lateShare += ((isLate ? 1 : 0) - worker.lateShare) / LATE_SHARE_SAMPLE_COUNT;
+        boolean shouldPin = worker.lateShare < MAX_LATE_SHARE && (isLate || (worker.isPinned && hasQueuedTasks));
         if (shouldPin != worker.isPinned) {
             worker.isPinned = shouldPin;
             CpuAffinity.setCpus(shouldPin ? worker.ownCpu : allowedCpus);

@@ -41,6 +41,16 @@ class WorkerPinningTest {
     }
 
     @Test
+    void unpinsAWorkerUnderALastingBacklog() {
+        WorkerPinning pinning = new WorkerPinning(cpuCount, 0, 1);
+        for (int index = 0; index < WorkerPinning.LATE_SHARE_SAMPLE_COUNT; index++) {
+            pinning.adjustAffinity(WorkerPinning.BACKLOG_NANOS, true);
+        }
+
+        assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
+    }
+
+    @Test
     void spreadsTheWorkersOfSeveralNodesOverAllCpus() {
         int workerCount = Math.ceilDiv(cpuCount, 3);
         BitSet usedCpus = new BitSet();
