@@ -88,3 +88,18 @@ With 512 MiB heaps ZGC ran without a break, at 0.42 cores per node against 0.12 
   So the benchmark's warm-up now includes two exports at a time, as it includes counts. That is a change of method and no gain:
   300 simultaneous exports on nodes that have never served one still delay counts by 0.3 to 1 s for some seconds. A node that
   exports from itself at start-up should remove it, and was not built.
+
+## The start of 300 exports on 200 machines
+
+Each node gets one or two of the plans and streams, so its own budget lets all of them start at once. Each opens connections to 14 or to 200 nodes.
+Above 24 nodes, such a step now first waits for a random time that grows with the node count, for at most 2 s for a plan and 4 s for a stream. A count
+of over 150 ms also cuts the rate to a quarter for 0.5 s, since the minimum rate had left nothing to drain the backlog.
+
+| 2,000 counts/s, the nodes' first exports, one run each | Count p99, ms | Backlog |
+|---|---|---|
+| fa14a2d | 4,514 | Not drained within 20 s |
+| 6bb1067, with both changes and those of [zone-loss.md](zone-loss.md) | 1,920 | Drained after 12 s |
+
+The changes were not measured apart. Throughput still falls to a quarter for the first second and stays low for four, while the compiler runs on all
+nodes. The earlier p99 of 999 ms had a warm-up of 15 s and JVMs of 15 minutes instead of 5, so it is not comparable, and was not repeated. A node
+that exports from itself at start-up is still the next step.

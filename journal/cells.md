@@ -30,8 +30,8 @@ After the first load, 3 of 802 ranges spanned two cells. [update-cost.md](update
 
 ## Costs
 
-- The aggregator is the second node of its cell, which with equal zones puts all of them in one zone. The loss of another zone
-  then replaces none, and the loss of that zone all at once; see [scale-runs.md](scale-runs.md).
+- The loss of any zone replaces the delegates of a third of the cells. At first all aggregators were in one zone; see
+  [zone-loss.md](zone-loss.md).
 - Roles ignore the speed of a machine. On 200 machines the host took 0.3 to 0.7 of the two cores of one aggregator, against a median
   of 0.02, and it kept its role.
 - A slow cell cannot pass evaluations to another one.

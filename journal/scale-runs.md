@@ -31,7 +31,17 @@ Tried against the tail, on 36 machines:
 
 The loop keeps -10, because an aggregator's timer had seen only 200 ms of a round of 1,900 ms. Its one visible gain is in the next table.
 
-Two patterns on 200 machines are unexplained. Count latency peaks every 4 s, at 150 to 390 ms. A few percent of updates take 200 ms longer
+Count latency seemed to peak every 4 s, at 150 to 390 ms. Folding the samples showed a period of 2 s, in step on all machines, which no timer of
+the nodes is. Commit fa14a2d at 1,000 and 2,000 counts/s, folded into steps of 250 ms, as means over 200 machines:
+
+| | Six steps | The other two |
+|---|---|---|
+| Count latency, ms | 62 to 70 | 98, 113 |
+| Other processes, mainly the network tunnel and the guest agent, cores | 0.21 | 0.35, 0.30 |
+| The node's event loop, cores | 0.13 to 0.14 | 0.14, 0.14 |
+| Its collector and background threads, cores | 0.03 to 0.04 | 0.03, 0.03 |
+
+So the cause is outside the node. One pattern remains unexplained. A few percent of updates take 200 ms longer
 during the first two minutes of a load generator, which suggests TCP retransmission on new connections.
 
 ## 300 exports
@@ -49,7 +59,9 @@ and their substitutes running rounds too. Plans now go to one delegate per cell,
 On 200 machines at 2,000 counts/s, the start of the exports still queues about 1 s of counts, which takes 9 s to drain. The 30 stalled
 streams still pin all ranges directly.
 
-## A lost zone, and imports: not solved
+## A lost zone, and imports: the first attempt
+
+[zone-loss.md](zone-loss.md) continues this.
 
 | Cause | Found by | Change |
 |---|---|---|
@@ -79,7 +91,7 @@ falls with the node count; a limit on imports per cell.
 
 300 counts/s directly after the first load of 36 machines failed for 30 s. The machines were saturated and the optimizing compiler got a
 third of a core. A ramp from 20 counts/s avoids it. Each restart of all nodes also split ranges, 811 to 885 and 1,031 to 1,057 on 200
-machines, probably because evaluation in cold code looks expensive. Ranges never merge.
+machines, for the reason given in [placement-policies.md](placement-policies.md). Ranges never merge.
 
 ## 990 machines: the first load failed
 
@@ -95,4 +107,4 @@ before they had left the three nodes of the first range, and that these one-core
 and a script that called `init` before the first node listened had used up the time for a second attempt. 36 one-core machines with the
 same data per node loaded in 69 s, also with timeouts, and served 1,000 counts/s with a p99 of 200 ms.
 
-Next: hold an import until its ranges have moved, and keep data off the controller's node in a large cluster.
+[placement-policies.md](placement-policies.md) has the causes that the simulator found, and their fixes.
