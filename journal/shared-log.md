@@ -71,6 +71,9 @@ the second fsync, the marker alone decides: a batch that it covers must be intac
 test for a flipped bit and the steps at sector boundaries were all removed; commit 2fa23d4 has them. A copy whose marker is ahead of its log has
 certainly lost batches as well. [update-cost.md](update-cost.md) has the cost.
 
+That removal went too far: without an intact marker, every invalid last batch passed for a tear, also the flipped bit that 0.1.0 recognized. Data of
+0.1.0 has no marker. In that case, any nonzero byte after the last intact batch now gives `SUSPECTED`.
+
 ## Zeros ahead of the log
 
 Writes of 9 KB with `fdatasync`, ext4, on a busy 32-core machine; three alternating runs of 3 s, in ms:

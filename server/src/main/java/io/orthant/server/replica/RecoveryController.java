@@ -61,6 +61,12 @@ final class RecoveryController {
                 LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
                 beginRecovery(store, replicas, StateLoss.SUSPECTED);
             }
+            case INVALID_END -> {
+                LOGGER.warn(
+                        "The end of the log is torn or damaged, and the file log-end is missing or damaged; the replicas"
+                                + " take no part until they have caught up");
+                beginRecovery(store, replicas, StateLoss.SUSPECTED);
+            }
             case LOST_END -> {
                 LOGGER.error("The end of the log was fsynced but is damaged or missing; the replicas take no part until"
                         + " they have caught up. A range without other replicas needs a backup or --accept-data-loss");

@@ -6,6 +6,8 @@ public enum LogCondition {
     INTACT,
     /** The newest file is not the one that was written, so the directory may be an old copy. */
     COPIED,
+    /** The last batch is invalid, and no intact marker shows whether it was torn or damaged. */
+    INVALID_END,
     /** The log ends before a batch that was fsynced. */
     LOST_END
 }

@@ -5,9 +5,11 @@ import io.orthant.server.runtime.Disk;
 import io.orthant.server.wal.LogFormat.Header;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Reads the log at start-up, and tells a torn last batch, which was never acknowledged, from damage. It blocks. */
 public final class LogReader {
@@ -31,8 +33,10 @@ public final class LogReader {
         }
         long nextFileNumber = LogFormat.toFileNumber(names.getLast()) + 1;
         long markedSequence = EndMarker.readSequence(disk);
+        boolean hasInvalidEnd = false;
         for (String name : names.reversed()) {
             List<Batch> batches = readBatches(disk, name);
+            hasInvalidEnd |= markedSequence == 0 && hasDataAfter(disk.mapFile(name), batches);
             if (batches.isEmpty()) {
                 continue;
             }
@@ -54,10 +58,12 @@ public final class LogReader {
                 condition = LogCondition.LOST_END;
             } else if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
                 condition = LogCondition.COPIED;
+            } else if (hasInvalidEnd) {
+                condition = LogCondition.INVALID_END;
             }
             return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition);
         }
-        if (markedSequence > 0) {
+        if (markedSequence > 0 || hasInvalidEnd) {
             throw new CorruptLogException("no log file starts with an intact batch");
         }
         return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT);
@@ -101,6 +107,16 @@ public final class LogReader {
             }
         }
         return batches;
+    }
+
+    /** Returns whether anything but preallocated zeros follows {@code batches}, the intact start of {@code file}. */
+    private static boolean hasDataAfter(MemorySegment file, List<Batch> batches) {
+        long endOffset = batches.stream()
+                .mapToLong(batch ->
+                        LogFormat.HEADER_BYTES + LogFormat.align(batch.header().bodyLength()))
+                .sum();
+        return LongStream.range(endOffset, file.byteSize())
+                .anyMatch(offset -> file.get(ValueLayout.JAVA_BYTE, offset) != 0);
     }
 
     private static List<ByteBuffer> splitRecords(List<Batch> batches) {

@@ -227,8 +227,8 @@ class ReplicaHostTest {
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {0, 0x5A})
-    void damagedLastBatchLosesNoWriteWhileTheLeaderIsDown(byte fillByte) {
+    @CsvSource({"0, true", "0x5A, true", "0, false", "0x5A, false"})
+    void damagedLastBatchLosesNoWriteWhileTheLeaderIsDown(byte fillByte, boolean keepsMarker) {
         simulation.runFor(Duration.ofSeconds(3));
         // Only n1 and n2 get the write, and n3 does not learn the position of n2.
         simulation.getNetwork().isolateNode("n3");
@@ -236,6 +236,9 @@ class ReplicaHostTest {
         stopNode("n1");
         machines.get("n2").cutPower();
         editNewestLogFile("n2", content -> overwriteEnd(content, fillByte));
+        if (!keepsMarker) {
+            machines.get("n2").getDisk().deleteFile("log-end");
+        }
         simulation.getNetwork().healLinks();
         startNode("n2");
         simulation.runFor(Duration.ofSeconds(10));

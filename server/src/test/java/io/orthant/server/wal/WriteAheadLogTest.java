@@ -135,6 +135,24 @@ class WriteAheadLogTest {
         assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {BATCH_BYTES, Long.MAX_VALUE})
+    void reportsAFlippedBitInTheLastBatchWithoutAMarker(long maxFileBytes) throws IOException {
+        writeItems(2, maxFileBytes);
+        environment.disk().deleteFile(EndMarker.FILE_NAME);
+        String name = LogReader.listFiles(environment.disk()).getLast();
+        byte[] content = environment.disk().readFile(name);
+        byte[] preallocated = Arrays.copyOf(content, content.length + SECTOR_BYTES);
+        machine.getDisk().setContent(name, preallocated);
+        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
+        for (int offset = content.length - BATCH_BYTES; offset < content.length - LogFormat.ALIGNMENT; offset++) {
+            byte[] damaged = preallocated.clone();
+            damaged[offset] ^= 4;
+            machine.getDisk().setContent(name, damaged);
+            assertThat(readCondition()).isEqualTo(LogCondition.INVALID_END);
+        }
+    }
+
     @Test
     void reportsAMissingFile() throws IOException {
         writeItems(10, 3 * BATCH_BYTES);
