@@ -155,14 +155,13 @@ final class SeedRun {
         SimulatedNode laggard = cluster.drawNode(random);
         boolean hasLaggard = laggard != target && random.nextBoolean();
         boolean cutsPower = random.nextInt(4) == 0;
-        boolean hasLocalEvidence = loss.hasLocalEvidence && !(loss == Loss.ERASED_LOG && cutsPower);
-        if (hasLaggard || !hasLocalEvidence || loss == Loss.ERASED_LOG) {
+        if (hasLaggard || !loss.hasLocalEvidence || loss == Loss.ERASED_LOG) {
             runForUpTo(1);
             recoverUnderLoad(faults, workload);
         }
         if (hasLaggard) {
             simulation.getNetwork().isolateNode(laggard.getNodeId());
-            if (!hasLocalEvidence) {
+            if (!loss.hasLocalEvidence) {
                 // Followers do not hear from each other, so until an election a lagging leader is the only witness.
                 simulation.runFor(WITNESS_DELAY);
             }
@@ -175,7 +174,7 @@ final class SeedRun {
         stoppedNodes.forEach(node -> node.getMachine().cutPower());
         injector.restartWithLoss(loss, random);
         stoppedNodes.forEach(SimulatedNode::start);
-        if (!hasLocalEvidence) {
+        if (!loss.hasLocalEvidence) {
             cluster.waitUntilNoDefect(
                     () -> target.findCore().getReplicas().isStarted() ? null : "node " + target + " does not start",
                     Duration.ofSeconds(30));

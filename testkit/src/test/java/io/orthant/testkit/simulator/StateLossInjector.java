@@ -16,7 +16,7 @@ final class StateLossInjector {
         DAMAGED_SEGMENT(true),
         MISSING_SEGMENT(true),
         DAMAGED_LOG(true),
-        /** A zeroed sector, a truncated file or a missing one. After a power loss it can look like a torn write. */
+        /** A zeroed sector, a truncated file or a missing one. */
         ERASED_LOG(true),
         BLOCK_SNAPSHOT(false);
 
@@ -62,6 +62,9 @@ final class StateLossInjector {
             int offset = isAtEnd ? disk.getFileSize(name) - 1 : random.nextInt(disk.getFileSize(name));
             if (loss == Loss.DAMAGED_LOG) {
                 disk.damageSector(name, offset);
+                if (random.nextInt(4) == 0) {
+                    drawFile("log-end", true, random).ifPresent(disk::flipBit);
+                }
             } else if (random.nextInt(4) == 0) {
                 disk.deleteFile(name);
             } else {
