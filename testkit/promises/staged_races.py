@@ -26,6 +26,7 @@ LINK_DELAY_SECONDS = 0.03
 WITNESS_SECONDS = 2.5
 # A restart with its wait for unreachable peers, and an election.
 RESTART_SECONDS = 8
+LOG_FILES = "wal-*"
 
 
 class StagedRaces:
@@ -37,7 +38,7 @@ class StagedRaces:
         self.tag = ""
 
     def run_races(self) -> None:
-        races: list[Callable[..., None]] = [self.restore_block_snapshot] * 2
+        races: list[Callable[..., None]] = [self.restore_block_snapshot, self.erase_log_end] * 2
         races += [self.isolate_leader_after_acknowledgment, self.deliver_parent_after_right_half] * ROUND_COUNT
         for race in races:
             try:
@@ -115,14 +116,38 @@ class StagedRaces:
         shutil.rmtree(restored.data_directory)
         snapshot.rename(restored.data_directory)
         restored.start_process()
+        self.count_without_leader(leader, laggard, 4)
+
+    def erase_log_end(self, leader: Node, damaged: Node, laggard: Node, *others: Node) -> None:
+        """A follower's log loses its last batches, of which only the stopped leader has heard."""
+        self.network.cuts = {(damaged.node_id, node.node_id) for node in others}
+        laggard.kill_process()
+        time.sleep(0.2)
+        damaged.send_signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        contents = {path: path.read_bytes() for path in damaged.data_directory.glob(LOG_FILES)}
+        if not contents:
+            raise FileNotFoundError(f"{damaged.data_directory} has no file {LOG_FILES}")
+        damaged.send_signal(signal.SIGCONT)
+        self.add_users(leader.url, [self.first_id + 1])
+        damaged.kill_process()
+        leader.kill_process()
+        for path in damaged.data_directory.glob(LOG_FILES):
+            path.write_bytes(contents.get(path, b""))
+        damaged.start_process()
+        laggard.start_process()
+        self.count_without_leader(leader, laggard, 3)
+
+    def count_without_leader(self, leader: Node, laggard: Node, expected_count: int) -> None:
+        """Counts through `laggard` while `leader` is stopped, and again after its restart."""
         deadline = time.monotonic() + RESTART_SECONDS
         while time.monotonic() < deadline:
-            self.compare_count("durability", self.count_users(laggard.url), 4)
+            self.compare_count("durability", self.count_users(laggard.url), expected_count)
             time.sleep(0.2)
         self.network.cuts = set()
         leader.start_process()
         self.cluster.wait_for_recovery()
-        self.compare_count("durability", self.count_users(laggard.url), 4)
+        self.compare_count("durability", self.count_users(laggard.url), expected_count)
 
     def find_range(self, url: str, first_id: int) -> Any:
         ranges = send_until_success(url, "/v1/ranges").parse_json()["ranges"]
