@@ -133,6 +133,20 @@ dropped as a duplicate, since each call has a new sequence.
 | One producer per tag | Serializes all CSV imports and bundles, which have no tag. Not built |
 | Run imports with the same start one at a time, and keep their producer after a failure | Chosen. Confusing two imports now costs only parallelism. A failure reserves a producer until 1,024 later ones displace it |
 
+## Third review
+
+A model that had written none of the code read the product's changes from 339e1f0 (0.1.0) to cc7dc83, except those of the benchmarks.
+
+| Finding | Fix |
+|---|---|
+| Without an intact `log-end`, a damaged last batch passed for a torn one. Commit fc49ffe had replaced the test cases without that file, so its tests were weaker | The replicas [recover](shared-log.md#damage-to-the-last-batch). The cases are back, except that a range's only replica now continues |
+| The simulator still gave an erased log a reachable witness after a power loss, which the fsynced marker makes needless, and never damaged the marker | The exemption is gone, and a quarter of the damaged logs have a damaged marker |
+| The promise check had no fault that needs the marker | A [staged race](promise-check.md#does-the-checker-find-bugs) |
+
+No error was found in the parent replica beside its right half, the fencing of imports, placement or the fan-out, and no message between
+nodes has changed. `DirectoryDisk` and `PrivateFiles` agree with `fsync(2)` and with the JDK 25 sources of `FileChannelImpl.force` and
+`map` and of `UnixFileSystem.move`, whose `ATOMIC_MOVE` is one `rename`. The JDK's native code was not read.
+
 ## Known limits
 
 - **A node that is restored from a block snapshot can lose acknowledged writes** if no node that heard from it since is reachable.
