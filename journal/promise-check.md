@@ -18,7 +18,7 @@ throughout. A third of the updates, saves, drops and deletes have a timeout of 2
 
 | Promise | Operations checked | Faults | Result |
 |---|---|---|---|
-| P1: an acknowledged write survives | updates, replace imports in three formats, save, drop, delete | all below | held here; finding 6 in the simulator |
+| P1: an acknowledged write survives | updates, replace imports in three formats, save, drop, delete | all below | held here; finding 6 in the simulator, and 7 by reading |
 | P2: exact, fresh, one version per range | count, counts, overlap, breakdown, users, both exports, `ALL` | all | held |
 | P2 for any expression, in bursts | 32 simultaneous counts, pages and export plans through one node after each update: random nested expressions over 24 tags with empty, sparse, dense, run and full chunks | all | held |
 | P3: no double or missing user | counts and exports of constant tags over random intervals; 48 splits in a row under unpaced writes | all; none for the 48 splits | held |
@@ -78,7 +78,8 @@ No run on real processes gave a wrong answer or lost an acknowledged write. Two 
 | 3 | `cluster add-node` dropped the cluster's server options, such as `--backup-dir` | The new node inherits them |
 | 4 | With one range lost, `cluster start` waited 3 minutes and then stopped every node | The nodes keep running |
 | 5 | With two of three disks erased, no log line says why the ranges stay unavailable | `LostRangeReporter` logs it once a minute |
-| 6 | At db39b10, 2 of 100,000 simulator seeds lose an acknowledged write: all nodes lose power just after it, and one follower's last log batch is damaged | Fixed for one flipped bit in 9a000f4; see [simulator.md](simulator.md#a-loss-a-damaged-last-batch-after-a-power-loss) |
+| 6 | At db39b10, 2 of 100,000 simulator seeds lose an acknowledged write: all nodes lose power just after it, and one follower's last log batch is damaged | Fixed for one flipped bit in 9a000f4, and for wider damage in fc49ffe; see [simulator.md](simulator.md#a-loss-a-damaged-last-batch-after-a-power-loss) |
+| 7 | Found by reading fc49ffe: the same loss was possible if `log-end` was damaged too, or missing as in data of 0.1.0 | The replicas recover. The remaining cases are [documented limits](../docs/guarantees.md#limits-of-the-detection) |
 
 94 variants of a CSV file and two ID lists (separators, encodings, titles, spreadsheet numbers) were read correctly or
 refused with the cause.
@@ -96,6 +97,24 @@ now gets 30 s, since nodes could not connect at all where every handshake took o
 | Commit | Where | Seconds | Faults | Checks | Violations |
 |---|---|---|---|---|---|
 | 9a000f4, run by the product's authors | local | 300 | 27, each kind at least twice | 14,768 | 0 |
+| 75aa896 | local | 300 | 30, each kind at least twice; then the staged races | 25,497 | 0 |
+| 75aa896 | 15 two-core VMs, 1 GiB heaps | 190 | 5 power losses of all nodes, 5 of one, a sixth with an empty disk, 3 pauses, a 7/8 partition, a one-way cut; then a lost majority | 15,229 | 0 |
+
+The model of the [third review](code-review.md#third-review) made the runs of 75aa896, each once. Of the product it wrote only the fix of finding 7.
+**Simulator seeds 1 to 100,000 pass at that commit.**
+
+| Checks at 75aa896 | Local | VMs |
+|---|---|---|
+| P1 and P2: reads of versioned and appended tags | 8,822 | 4,986 |
+| P1 and P2: staged races | 9 | not run |
+| P2: one version per range | 2,724 | 1,387 |
+| P2: random expressions | 10,340 | 5,890 |
+| P3: constant tags and races with splits | 2,875 | 1,792 |
+| P4: service with a majority | 102 | 546 |
+| P4: refusal without one | 96 | 130 |
+| No partial answer, `unverified_tags`, `safe-to-stop` | 66 | 143 |
+| Retries | 262 | 144 |
+| API statements | 201 | 211 |
 
 ## Does the checker find bugs?
 
@@ -118,6 +137,9 @@ knowledge of the protocol, unlike the rest of the checker. Each race ran alone o
 | `ack-at-commit` | An entry above 256 KiB, which needs a second message to commit; the leader's links are delayed by 30 ms and cut at the acknowledgement | 5 of 5 |
 | `no-tiling-overlap-check` | Two replicas' replies are held while the range splits and its right half moves; then the leader's reply is released | 5 of 6. 0 of 5 until a second count told the coordinator the new route: the controller was usually behind a held link |
 | `no-rollback-evidence` | Hard links keep the files' identity, and their old content is written back; the earlier `old_disk` used a copy, which the node detects by itself | 1 of 1 |
+
+A fourth race erases a follower's last log batches, of which only the stopped leader has heard. In one round with `trust-damaged-log-end`,
+all 12 answered counts lacked an acknowledged write.
 
 Other races of that kind are still covered only by the [simulator](simulator.md).
 
