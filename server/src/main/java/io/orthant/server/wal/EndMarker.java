@@ -8,14 +8,14 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file with the sequence of the last fsynced batch (u64) and its CRC-32C (u32). It is fsynced after that batch and before
- * anything relies on it. So a log that ends earlier has lost batches, and a later invalid batch is a torn write. See
- * journal/shared-log.md.
+ * A file with the sequence of the last fsynced batch (u64), the log's format version (u32) and their CRC-32C (u32). It is
+ * fsynced after that batch and before anything relies on it. So a log that ends earlier has lost batches, and a later invalid
+ * batch is a torn write. See journal/shared-log.md.
  */
 final class EndMarker {
     static final String FILE_NAME = "log-end";
 
-    private static final int FILE_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int FILE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     private final Disk disk;
     private Disk.@Nullable OutputFile file;
@@ -46,8 +46,8 @@ final class EndMarker {
     }
 
     private static ByteBuffer encodeSequence(long sequence) {
-        ByteBuffer content = LogFormat.allocate(FILE_BYTES).putLong(sequence);
-        return content.putInt(Checksums.computeCrc32c(content.slice(0, Long.BYTES)))
+        ByteBuffer content = LogFormat.allocate(FILE_BYTES).putLong(sequence).putInt(LogFormat.VERSION);
+        return content.putInt(Checksums.computeCrc32c(content.slice(0, content.position())))
                 .flip();
     }
 }

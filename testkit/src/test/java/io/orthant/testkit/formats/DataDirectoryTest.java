@@ -28,12 +28,12 @@ class DataDirectoryTest {
     private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/data-directories");
 
     /** The test writes this archive if it is missing. */
-    private static final Path CURRENT_ARCHIVE = ARCHIVE_DIRECTORY.resolve("release-0.1.0.zip");
+    private static final Path CURRENT_ARCHIVE = ARCHIVE_DIRECTORY.resolve("with-log-end.zip");
 
     private static final Path BACKUP_DIRECTORY = Path.of("src/test/resources/backups");
 
     /** The test writes this backup of the current data directory if it is missing. */
-    private static final Path CURRENT_BACKUP = BACKUP_DIRECTORY.resolve("release-0.1.0.zip");
+    private static final Path CURRENT_BACKUP = BACKUP_DIRECTORY.resolve("with-log-end.zip");
 
     private static final String BACKUP_NAME = "archived";
 
