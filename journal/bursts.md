@@ -95,6 +95,31 @@ Two mistakes cost time:
 
 No gain: niceness 0 for the event loop, 10 for the evaluating threads, 19 for background work or -10 for HTTP; tasks of 6 plans.
 
+### Whole runs
+
+With TLS on Zen 5, six bursts each, in this order. The host's load varied, so they do not compare; none met the goal.
+
+| Code | p50 of other counts | Burst p99 |
+|---|---|---|
+| 339e1f0, before this round | 4.8 | 200 |
+| Gate, tasks, pinning and the benchmark's two changes | 5.2 | 156 |
+| 171eaed, with the cache's new eviction | 6.2 | 211 |
+| cc7dc83 | 5.8 | 168 |
+| 75aa896 | 7.0 | 181 |
+| The same with the load generator at niceness -10, since a tenth of a burst arrives after the gate has closed | 7.5 | 213 |
+
+Alternating runs on Zen 3, which is near saturation even between bursts, **showed no gain in the burst p99**:
+
+| Series | Commit | Burst p50 | Burst p99 | Update p99 |
+|---|---|---|---|---|
+| 1 | 339e1f0 | 304, 290, 294 | 565, 411, 549 | 111, 105, 130 |
+| 1 | 171eaed | 185, 220, 255 | 556, 445, 609 | 280, 210, 360 |
+| 2 | 339e1f0; the first run on a contended host | 448, 334, 211 | 704, 490, 367 | 168, 105, 91 |
+| 2 | cc7dc83 | 228, 285, 347 | 391, 577, 516 | 110, 132, 135 |
+
+I attribute the slow updates of the first series to threads that stayed pinned. Since cc7dc83 a worker is not pinned while more than 15% of
+its tasks are late. That commit also has the log's second fsync.
+
 ## What is left
 
 The vCPUs are now all busy during a burst, and its length follows the host's load. A plan takes about 100 µs per range there, twice as long

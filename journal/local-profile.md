@@ -60,3 +60,18 @@ ZGC, the record copy and the cache's admission were not measured by themselves. 
 gain on 32 threads with a live delta: 11.8 ms of CPU per count alone, 12.6 in passes of 4, 13.2 of 16 and 13.4 of 32. Only the
 first 64 tags of a pass were prefetched then; see [bursts.md](bursts.md). [jit-variance.md](jit-variance.md) explains part of the
 difference between runs.
+
+## Alternating runs
+
+On 32 vCPUs of Zen 3, at 1,000 counts/s for 15 s. Each pair of rows ran alternately, the first after a restart and 30 s of warm-up.
+
+| Version | Counts/s answered | Count p99, ms | Update p99, ms | Answered of 3,000/s |
+|---|---|---|---|---|
+| `baseline`; its second run was stopped after 95 s | 566, 715 | a third and a fifth failed | 2,285, 761 | |
+| db39b10 | 1,044, 996, 1,003 | 695, 179, 165 | 113, 84, 74 | |
+| 339e1f0; its first run on a contended host | all | 773, 210, 160 | 210, 93, 87 | 1,407, 1,498, 1,475 |
+| 75aa896 | all | 127, 60, 96 | 96, 80, 121 | 1,336, 1,448, 1,417 |
+
+In a saturation search on Zen 5 (cc7dc83), goodput fell from 1,828 counts/s to between 880 and 1,104 in the steps after the first overload.
+The host took up to 16% of the CPU time in the following minutes, and the profile of evaluation looked as usual. So the host is the likely cause, but a lasting
+effect of the overload is not excluded.

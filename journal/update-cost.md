@@ -64,6 +64,13 @@ Nine synthetic logs beside 150 to 176 MB/s of files, two runs of 3 s:
 
 This does not reproduce the longest stalls, so they may have a second cause in the host.
 
+## The second fsync
+
+Each batch also fsyncs the [end marker](shared-log.md#damage-to-the-last-batch). Switched on and off in one run on a busy host, beside 1,150
+counts/s and bursts, that raised the update p50 from 26 to 32 ms and the p99 from 67 to 102. On Zen 3 at 600 counts/s, commits 339e1f0 and 75aa896,
+which differ in more than this, had a p50 of 23, 17 and 18 against 19, 19 and 22 ms. Their p99 was 153, 41 and 36 against 42, 41 and 47; the
+first run was on a contended host. It stays, because it closes a loss of acknowledged writes.
+
 ## The codec
 
 Beside counts, the codec took 22% of the event loop. It called a method handle and a codec interface per field, and Netty's
