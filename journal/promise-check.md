@@ -99,9 +99,10 @@ now gets 30 s, since nodes could not connect at all where every handshake took o
 | 9a000f4, run by the product's authors | local | 300 | 27, each kind at least twice | 14,768 | 0 |
 | 75aa896 | local | 300 | 30, each kind at least twice; then the staged races | 25,497 | 0 |
 | 75aa896 | 15 two-core VMs, 1 GiB heaps | 190 | 5 power losses of all nodes, 5 of one, a sixth with an empty disk, 3 pauses, a 7/8 partition, a one-way cut; then a lost majority | 15,229 | 0 |
+| 7889721, which adds a version to the log's end marker; run by the product's authors | local | 300 | 27, each kind at least twice; then the staged races | 23,135 | 0 |
 
 The model of the [third review](code-review.md#third-review) made the runs of 75aa896, each once. Of the product it wrote only the fix of finding 7.
-**Simulator seeds 1 to 100,000 pass at that commit.**
+**Simulator seeds 1 to 100,000 pass at that commit.** Seeds 100,001 to 110,000 pass at 7889721.
 
 | Checks at 75aa896 | Local | VMs |
 |---|---|---|
