@@ -71,10 +71,44 @@ Commit fa14a2d had the roles in different zones and the early hedge of delegates
 ([bursts.md](bursts.md)). Nothing was changed for imports themselves before fa14a2d. The client's probes are the likely cause of the old figure, but the
 old import also ran longer and split 60 ranges, against at most five now.
 
-## Not solved: a cut in stages
+## A cut in stages
 
 In the cut with a p99 of 2,747 ms, TCP retransmissions show that 45 nodes of zone b lost zone a 1.5 s after all others did. For that time almost no
 count finished, and the machines were idle. The likely cause is that delegates in zone a still answered those nodes' probes while they could not reach
-their own peers. Such a delegate is now hedged only after over 1 s, so the longer delay above probably made this case worse.
+their own peers. Such a delegate was hedged only after over 1 s, so the longer delay above probably made this case worse.
 
-Next: a delegate that finds most of its peers silent should refuse its requests, the open ones too. That tells a cut from an overload without a timeout.
+`StalledDelegateTest` reproduces it: two thirds of one zone, the late nodes, still reach the lost zone, and 600 counts enter at the two other zones
+within 1.5 s. The cut lasts until the counts have ended, so many also failed with `range_unavailable` although their entry node could reach every majority.
+
+| Option | Verdict |
+|---|---|
+| A delegate that finds most of its peers silent refuses | Not built. In that cut, 44% were silent: one zone and a third of another |
+| A delegate that lacks the majority of a range refuses | Not built. It cannot tell a cut from a lost majority, and each substitute would start the 1.5 s until the error again |
+| It stops answering probes | Not built. Its breakdowns and exports of other ranges would be restarted |
+| **It sends a stall notice and keeps working** | Chosen |
+
+An aggregator sends the notice when a majority of some range has been silent for 250 ms. The caller then also asks a delegate in another zone, and takes
+the first result. If that one stalls too, the majority is probably lost, and the caller waits. A root sends the notice when a slice has no working
+aggregator in two zones. Slow workers or the loss of one zone meet neither condition. The notice is a reply with a negative call ID, which older nodes
+ignore; a new message type would have needed a stop of the whole cluster to upgrade.
+
+Simulated, 48 nodes, one seed. The orders z0, z2 and z2, z0 had no count above 62 ms, before or after.
+
+| Lost zone, late zone | Failed counts, before | After | p90 and maximum in ms, before | After |
+|---|---|---|---|---|
+| z0, z1 | 499 | 0 | 1,168, 1,297 | 140, 287 |
+| z1, z0 | 165 | 0 | 1,045, 1,106 | 97, 531 |
+| z1, z2 | 121 | 0 | 1,061, 1,227 | 78, 358 |
+| z2, z1 | 510 | 0 | 1,163, 1,286 | 127, 274 |
+
+With `-Dnodes=201` no count failed and the longest took 401 ms; the old code was not run at that size. None of this was repeated on real machines.
+
+A majority that is really lost gives the same error as early as before, and the second delegate costs 13 to 25% more frames:
+
+| Lost | Longest time to the error in ms, before | After | Read frames, before | After |
+|---|---|---|---|---|
+| Two replicas of a range | 1,513 | 1,512 | 4,426 | 5,023 |
+| A zone and one more node | 1,597 | 1,597 | 1,912 | 2,361 |
+| Two zones | 2,943 | 2,943 | 2,656 | 3,323 |
+
+Callers do not remember a notice, so each count tries the usual delegate first while the cut lasts. Relays of writes send no notice.

@@ -115,6 +115,16 @@ final class ReadCluster {
                 .orElseThrow();
     }
 
+    /** Cuts both directions between the two groups. */
+    void cutLinks(List<String> nodeIds, List<String> otherNodeIds) {
+        for (String nodeId : nodeIds) {
+            for (String otherNodeId : otherNodeIds) {
+                simulation.getNetwork().cutLink(nodeId, otherNodeId);
+                simulation.getNetwork().cutLink(otherNodeId, nodeId);
+            }
+        }
+    }
+
     void restartNode(String nodeId) {
         TestNode stopped = getNode(nodeId);
         nodes.set(nodes.indexOf(stopped), startNode(stopped.machine()));

@@ -39,6 +39,7 @@ class ZoneLossTest {
 
     private final Map<String, Integer> probeCountsByNodeId = new HashMap<>();
     private long maxLatencyNanos;
+    private int stallNoticeCount;
 
     @ParameterizedTest
     @ValueSource(strings = {"z0", "z1", "z2"})
@@ -60,12 +61,7 @@ class ZoneLossTest {
         probeCountsByNodeId.clear();
         observeTraffic(Set.copyOf(survivors)::contains);
 
-        for (String lost : nodeIdsByLoss.getOrDefault(true, List.of())) {
-            for (String survivor : survivors) {
-                simulation.getNetwork().cutLink(lost, survivor);
-                simulation.getNetwork().cutLink(survivor, lost);
-            }
-        }
+        cluster.cutLinks(nodeIdsByLoss.getOrDefault(true, List.of()), survivors);
         runLoad(survivors);
 
         assertThat(delegates).isSubsetOf(warmDelegates);
@@ -81,6 +77,7 @@ class ZoneLossTest {
         assertThat(findDelegateZones(survivors)).doesNotContain(lostZone);
         simulation.runFor(Duration.ofSeconds(15));
         assertThat(findDelegateZones(survivors)).contains(lostZone);
+        assertThat(stallNoticeCount).isZero();
     }
 
     private List<String> findDelegateZones(List<String> entryNodeIds) {
@@ -101,6 +98,8 @@ class ZoneLossTest {
                 delegates.add(new Delegate(receiver, request.role()));
             } else if (message instanceof Message.Ping || message instanceof WriteMessages.LeaderProbe) {
                 probeCountsByNodeId.merge(receiver, 1, Integer::sum);
+            } else if (message instanceof Message.Reply reply && reply.isStallNotice()) {
+                stallNoticeCount++;
             }
         });
     }

@@ -4,6 +4,7 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.ClusterView;
@@ -11,6 +12,7 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntBiFunction;
 
 /** Coordinates the queries of other nodes, which batch here although they entered the cluster at different nodes. */
 final class DelegateService {
@@ -31,18 +33,29 @@ final class DelegateService {
     private final EventLoop loop;
     private final ClusterView view;
     private final Batcher batcher;
+    private final StallNotifier stallNotifier = new StallNotifier();
     private final int targetRequestsPerSecond;
     private int queryCount;
     private long windowStartNanos;
     private long windowWidthSum;
     private int suggestedWidth = 1;
 
-    DelegateService(Environment environment, ClusterView view, Batcher batcher) {
+    /** @param batchStarter takes a batch and its stall listener, and returns the number of messages that it has sent */
+    DelegateService(
+            Environment environment,
+            ClusterView view,
+            int maxInFlightCount,
+            ToIntBiFunction<Batch, Runnable> batchStarter) {
         loop = environment.loop();
         targetRequestsPerSecond = TARGET_REQUESTS_PER_SECOND_AND_CORE
                 * Math.min(MAX_USED_CORE_COUNT, environment.workers().getParallelism());
         this.view = view;
-        this.batcher = batcher;
+        batcher = new Batcher(
+                environment,
+                false,
+                maxInFlightCount,
+                0,
+                batch -> batchStarter.applyAsInt(batch, () -> stallNotifier.notifyCallers(batch.getScope())));
         windowStartNanos = loop.getNanoTime();
     }
 
@@ -54,6 +67,7 @@ final class DelegateService {
         }
         updateWidth(request.width());
         queryCount += jobs.size();
+        stallNotifier.addCall(request.scope(), call);
         JobResult[] results = new JobResult[jobs.size()];
         int[] pendingCount = {jobs.size()};
         for (int index = 0; index < jobs.size(); index++) {
@@ -68,6 +82,7 @@ final class DelegateService {
                         queryCount--;
                         results[jobIndex] = result;
                         if (--pendingCount[0] == 0) {
+                            stallNotifier.removeCall(request.scope(), call);
                             call.respond(new Response.DelegateResult(List.of(results), suggestedWidth));
                         }
                     }));

@@ -7,46 +7,33 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a batch to one delegate per slice and adds up their results. A delegate runs a whole round of the read protocol
  * for its slice, after it has received the batch, and any node can do that. So an unresponsive delegate is simply replaced.
  */
 final class DelegatedRound {
-    /** After this many delegates have failed or are late, the node reads the slice itself (I7). */
-    private static final int MAX_DELEGATE_ATTEMPTS = 3;
-
-    private static final class SliceRead {
-        final Slicer.Slice slice;
-        final List<String> triedNodeIds = new ArrayList<>(1);
-        HedgePolicy.@Nullable Attempt latestAttempt;
-        boolean isDone;
-
-        SliceRead(Slicer.Slice slice) {
-            this.slice = slice;
-        }
-    }
-
     private final Delegator delegator;
     private final Batch batch;
+    private final Runnable stallListener;
     private final HedgePolicy.Attempts attempts;
     private final List<SliceRead> reads = new ArrayList<>();
     private final List<JobResult> results = new ArrayList<>();
     private int pendingCount;
 
-    DelegatedRound(Delegator delegator, Batch batch, List<Slicer.Slice> slices) {
+    DelegatedRound(Delegator delegator, Batch batch, List<Slicer.Slice> slices, Runnable stallListener) {
         this.delegator = delegator;
         this.batch = batch;
+        this.stallListener = stallListener;
         attempts = delegator.hedgePolicy.createAttempts(batch);
-        slices.forEach(slice -> reads.add(new SliceRead(slice)));
+        slices.forEach(slice -> reads.add(new SliceRead(delegator, slice)));
         batch.getJobs().forEach(job -> results.add(JobResult.ofNoRange(job, JobResult.Status.COMPLETE)));
         pendingCount = reads.size();
     }
 
     /** Returns the number of requests sent. */
     int start() {
-        reads.forEach(this::sendSlice);
+        reads.forEach(read -> sendSlice(read, delegator.chooseDelegate(read.slice, _ -> true)));
         delegator.ticker.addPoller(this::poll);
         return reads.size();
     }
@@ -65,27 +52,27 @@ final class DelegatedRound {
         }
         attempts.markHedges();
         for (SliceRead read : reads) {
-            if (!read.isDone && read.latestAttempt != null && needsAnotherDelegate(read, read.latestAttempt)) {
+            if (read.isDone) {
+                continue;
+            }
+            String substituteNodeId = read.chooseSubstitute();
+            if (substituteNodeId != null) {
                 batch.releaseSlot();
-                sendSlice(read);
+                sendSlice(read, substituteNodeId);
+            } else if (read.isCutOff()) {
+                stallListener.run();
             }
         }
         return true;
     }
 
-    private boolean needsAnotherDelegate(SliceRead read, HedgePolicy.Attempt attempt) {
-        return !attempt.isOpen() || (!attempt.isAwaited() && read.triedNodeIds.size() <= MAX_DELEGATE_ATTEMPTS);
-    }
-
-    private void sendSlice(SliceRead read) {
-        String nodeId = read.triedNodeIds.size() < MAX_DELEGATE_ATTEMPTS
-                ? delegator.chooseDelegate(read.slice, read.triedNodeIds)
-                : delegator.nodeId;
-        read.triedNodeIds.add(nodeId);
+    private void sendSlice(SliceRead read, String nodeId) {
         Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.role, delegator.width);
-        read.latestAttempt = attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
+        HedgePolicy.Attempt attempt =
+                attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
+        read.addAttempt(attempt);
         if (!nodeId.equals(delegator.getUsualDelegate(read.slice))) {
-            read.latestAttempt.markAsSubstitute();
+            attempt.markAsSubstitute();
         }
     }
 

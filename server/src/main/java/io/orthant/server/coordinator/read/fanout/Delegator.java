@@ -74,12 +74,17 @@ final class Delegator {
 
     /** Returns the number of messages sent. */
     int startBatch(Batch batch) {
+        return startBatch(batch, () -> {});
+    }
+
+    /** {@code stallListener} runs repeatedly while this node seems cut off from the nodes that {@code batch} needs. */
+    int startBatch(Batch batch, Runnable stallListener) {
         Scope scope = batch.getScope();
         List<Slicer.Slice> slices = scope.intervals().isEmpty() ? List.of() : slicer.getSlices(scope.getBounds());
         if (slices.isEmpty()) {
-            return reader.startBatch(batch);
+            return reader.startBatch(batch, stallListener);
         }
-        int messageCount = new DelegatedRound(this, batch, slices).start();
+        int messageCount = new DelegatedRound(this, batch, slices, stallListener).start();
         if (role != DelegateRole.BULK_AGGREGATOR
                 && loop.getNanoTime() - nextWarmUpNanos >= 0
                 && random.nextInt(JOBS_PER_WARM_UP * width) < batch.getJobs().size()) {
@@ -90,15 +95,25 @@ final class Delegator {
     }
 
     /** Returns this node if no candidate is left. */
-    String chooseDelegate(Slicer.Slice slice, List<String> triedNodeIds) {
+    String chooseDelegate(Slicer.Slice slice, Predicate<String> isCandidate) {
         String usualNodeId = getUsualDelegate(slice);
-        Predicate<String> isUsable = candidate -> !triedNodeIds.contains(candidate)
+        Predicate<String> isUsable = candidate -> isCandidate.test(candidate)
                 && !hedgeRule.isUnresponsive(candidate, !candidate.equals(usualNodeId), hedgePolicy.getTypicalNanos());
         return Objects.requireNonNullElse(findDelegate(slice, isUsable), nodeId);
     }
 
     String getUsualDelegate(Slicer.Slice slice) {
         return Objects.requireNonNullElse(findDelegate(slice, _ -> true), nodeId);
+    }
+
+    /** Returns the node's zone, or its ID if it has none. */
+    String getFailureDomain(String delegateNodeId) {
+        NodeInfo node = view.findNode(delegateNodeId);
+        return node == null || node.zone().isEmpty() ? delegateNodeId : node.zone();
+    }
+
+    boolean isStopped(String delegateNodeId) {
+        return rpc.getDetector().isStopped(delegateNodeId);
     }
 
     /**

@@ -37,15 +37,10 @@ public final class Dispatcher {
         forwardingService = new DelegateService(
                 environment,
                 view,
-                new Batcher(
-                        environment,
-                        false,
-                        MAX_ROOT_BATCHES_IN_FLIGHT,
-                        0,
-                        batch -> Math.max(tree.startBatch(batch), fanOut.minCellSize())));
-        aggregatorService = new DelegateService(
-                environment, view, new Batcher(environment, false, MAX_BATCHES_IN_FLIGHT, 0, reader::startBatch));
-        bulkService = new DelegateService(environment, view, new Batcher(environment, false, 1, 0, reader::startBatch));
+                MAX_ROOT_BATCHES_IN_FLIGHT,
+                (batch, stallListener) -> Math.max(tree.startBatch(batch, stallListener), fanOut.minCellSize()));
+        aggregatorService = new DelegateService(environment, view, MAX_BATCHES_IN_FLIGHT, reader::startBatch);
+        bulkService = new DelegateService(environment, view, 1, reader::startBatch);
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */

@@ -5,7 +5,23 @@ public sealed interface Message {
     /** The receiver ignores a repeated {@code callId} while it works on the first. */
     record Call(long callId, long timeoutNanos, Request request) implements Message {}
 
-    record Reply(long callId, Response response) implements Message {}
+    record Reply(long callId, Response response) implements Message {
+        /**
+         * Says that the sender cannot reach the nodes that a call needs, but keeps trying. It has the complement of the call's
+         * ID. No call has a negative one, so version 0.1.0 ignores the notice.
+         */
+        public static Reply createStallNotice(long callId) {
+            return new Reply(~callId, new Response.Refusal());
+        }
+
+        public boolean isStallNotice() {
+            return callId < 0;
+        }
+
+        public long getTargetCallId() {
+            return isStallNotice() ? ~callId : callId;
+        }
+    }
 
     record Cancel(long callId) implements Message {}
 

@@ -71,6 +71,11 @@ public final class HedgePolicy {
             return call != null;
         }
 
+        /** Returns whether the request is open, and its delegate has reported that it cannot reach the nodes that it needs. */
+        public boolean isStalled() {
+            return call != null && call.isStalled();
+        }
+
         /** Returns whether the round still relies on the response. */
         public boolean isAwaited() {
             return call != null && !isHedged;

@@ -72,6 +72,11 @@ public final class QuorumReader {
 
     /** Starts a round for {@code batch}, and returns the number of messages that this took. */
     public int startBatch(Batch batch) {
-        return new Round(this, batch).start();
+        return startBatch(batch, () -> {});
+    }
+
+    /** {@code stallListener} runs repeatedly while a majority of the voters of some range is silent. */
+    public int startBatch(Batch batch, Runnable stallListener) {
+        return new Round(this, batch, stallListener).start();
     }
 }

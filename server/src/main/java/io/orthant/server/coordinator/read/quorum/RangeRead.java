@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The progress of one round on one range, and the choice of whom to ask next. */
 final class RangeRead {
+    /** Enough for a probe to refute a verdict that dates from an earlier outage. */
+    private static final long STOPPED_GRACE_NANOS = MILLISECONDS.toNanos(50);
+
     /** Enough for a refused connection to be retried and for a stale route to be refreshed. */
     private static final long DOWN_GRACE_NANOS = MILLISECONDS.toNanos(400);
 
@@ -83,6 +86,15 @@ final class RangeRead {
 
     boolean isAwaitingResponse() {
         return hasAwaited(attempts);
+    }
+
+    /** Returns whether too few voters respond for a majority. That precedes {@link #hasLostMajority} by over a second. */
+    boolean isStalled() {
+        return reader.ticker.getObservedNanos() - startNanos >= STOPPED_GRACE_NANOS
+                && getConfiguration().getVoters().stream()
+                                .filter(voter -> !isStopped(voter.nodeId()))
+                                .count()
+                        < getConfiguration().getQuorumSize();
     }
 
     boolean hasLostMajority() {

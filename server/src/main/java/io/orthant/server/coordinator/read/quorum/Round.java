@@ -50,6 +50,7 @@ final class Round {
 
     private final QuorumReader reader;
     private final Batch batch;
+    private final Runnable stallListener;
     private final Tiling tiling;
     private final HedgePolicy.Attempts attempts;
     private final NodeBacklogs.Reservation reservation;
@@ -65,8 +66,9 @@ final class Round {
     private long lastPassNanos = -1;
     private boolean isFinished;
 
-    Round(QuorumReader reader, Batch batch) {
+    Round(QuorumReader reader, Batch batch, Runnable stallListener) {
         this.reader = reader;
+        this.stallListener = stallListener;
         this.batch = batch;
         startNanos = reader.loop.getNanoTime();
         reservation = reader.backlogs.createReservation(batch.getJobs().size(), startNanos);
@@ -112,6 +114,7 @@ final class Round {
         List<Assignment> assignments = new ArrayList<>();
         List<IdInterval> unavailable = new ArrayList<>();
         int pieceCount = 0;
+        boolean isStalled = false;
         long now = reader.loop.getNanoTime();
         for (IdInterval gap : tiling.getGaps()) {
             for (Route route : reader.view.getRoutes(gap)) {
@@ -120,6 +123,7 @@ final class Round {
                         readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
                 read.setRoute(route);
                 IdInterval piece = route.getInterval().intersect(gap);
+                isStalled = isStalled || read.isStalled();
                 if (read.hasLostMajority()) {
                     unavailable.add(piece);
                 }
@@ -132,6 +136,9 @@ final class Round {
         if (pieceCount > 0 && unavailable.size() == pieceCount) {
             finish(JobResult.Status.UNAVAILABLE, unavailable);
             return;
+        }
+        if (isStalled) {
+            stallListener.run();
         }
         if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
             if (lastPassNanos < 0) {
@@ -240,7 +247,7 @@ final class Round {
                 || (batch.getMode() == Query.Mode.TAG_CHECK
                         && findMissingOperands().isEmpty())) {
             finish(JobResult.Status.COMPLETE, List.of());
-        } else if (hasStalledRange(draft)) {
+        } else if (needsRepair(draft)) {
             // A pass costs time in proportion to the gaps, so a series of replies shares one per tick.
             if (lastPassNanos != reader.ticker.getObservedNanos()) {
                 repairGaps();
@@ -250,7 +257,7 @@ final class Round {
         }
     }
 
-    private boolean hasStalledRange(FrameDraft draft) {
+    private boolean needsRepair(FrameDraft draft) {
         for (int index = 0; index < draft.reads.size(); index++) {
             if (!draft.reads.get(index).isAwaitingResponse()
                     && tiling.overlapsGap(draft.targets.get(index).interval())) {

@@ -124,7 +124,7 @@ public final class FailureDetector {
     }
 
     /** Returns whether work that only this node can finish should restart elsewhere. */
-    boolean isStopped(String nodeId) {
+    public boolean isStopped(String nodeId) {
         return isSilent(nodeId, STOPPED_NANOS);
     }
 

@@ -34,12 +34,18 @@ public final class RpcClient {
         private final Consumer<Response> callback;
         private final long startNanos = ticker.getObservedNanos();
         private long lastSendNanos;
+        private boolean isStalled;
 
         private PendingCall(String nodeId, Request request, long deadlineNanos, Consumer<Response> callback) {
             this.nodeId = nodeId;
             this.request = request;
             this.deadlineNanos = deadlineNanos;
             this.callback = callback;
+        }
+
+        /** Returns whether the node has sent a stall notice for this call. */
+        public boolean isStalled() {
+            return isStalled;
         }
 
         /** Drops the callback and tells the node to stop working. It has no effect after the response. */
@@ -85,8 +91,13 @@ public final class RpcClient {
         detector.start();
         transport.register(Message.Reply.class, (sender, reply) -> {
             detector.recordMessage(sender);
-            PendingCall call = pendingCalls.get(reply.callId());
-            if (call != null && call.nodeId.equals(sender)) {
+            PendingCall call = pendingCalls.get(reply.getTargetCallId());
+            if (call == null || !call.nodeId.equals(sender)) {
+                return;
+            }
+            if (reply.isStallNotice()) {
+                call.isStalled = true;
+            } else {
                 completeCall(reply.callId(), reply.response());
             }
         });

@@ -36,6 +36,12 @@ public final class RpcServer {
             return isCancelled || loop.getNanoTime() - deadlineNanos >= 0;
         }
 
+        /** Advises the sender to ask another node too. The call stays open. */
+        public void sendStallNotice() {
+            transport.send(
+                    key.senderNodeId(), Transport.Lane.INTERACTIVE, Message.Reply.createStallNotice(key.callId()));
+        }
+
         public void respond(Response response) {
             activeCalls.remove(key);
             if (!isAbandoned()) {
