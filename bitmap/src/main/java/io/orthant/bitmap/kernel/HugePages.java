@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -19,7 +18,7 @@ public final class HugePages {
 
     /** Returns the address of {@code byteCount} bytes with undefined content, aligned to a cache line at least. */
     public static long allocate(long byteCount) {
-        if (byteCount % PAGE_BYTES != 0 || !"Linux".equals(System.getProperty("os.name"))) {
+        if (byteCount % PAGE_BYTES != 0 || !Libc.IS_LINUX) {
             // An automatic arena would count against the direct memory limit, which the network buffers need.
             return Arena.global().allocate(byteCount, Bitsets.ALIGNMENT).address();
         }
@@ -40,13 +39,8 @@ public final class HugePages {
 
     private static final class Functions {
         static final MethodHandle ALIGNED_ALLOC =
-                linkFunction("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+                Libc.linkFunction("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
         static final MethodHandle MADVISE =
-                linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-
-        private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-        }
+                Libc.linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
     }
 }

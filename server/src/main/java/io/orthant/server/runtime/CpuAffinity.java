@@ -4,9 +4,9 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.orthant.bitmap.kernel.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
@@ -16,8 +16,9 @@ final class CpuAffinity {
     /** The kernel's limit of 8,192 CPUs. */
     private static final int MASK_WORDS = 128;
 
-    private static final MethodHandle GET_AFFINITY = linkFunction("sched_getaffinity");
-    private static final MethodHandle SET_AFFINITY = linkFunction("sched_setaffinity");
+    private static final FunctionDescriptor SIGNATURE = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final MethodHandle GET_AFFINITY = Libc.linkFunction("sched_getaffinity", SIGNATURE);
+    private static final MethodHandle SET_AFFINITY = Libc.linkFunction("sched_setaffinity", SIGNATURE);
 
     private CpuAffinity() {}
 
@@ -43,12 +44,5 @@ final class CpuAffinity {
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_getaffinity or sched_setaffinity", e);
         }
-    }
-
-    private static MethodHandle linkFunction(String name) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
     }
 }

@@ -1,7 +1,7 @@
 package io.orthant.server.runtime;
 
+import io.orthant.bitmap.kernel.Libc;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,13 +14,11 @@ final class ThreadPriority {
 
     /** A negative {@code increment} has no effect without {@code CAP_SYS_NICE} or a sufficient {@code RLIMIT_NICE}. */
     static void addNiceness(int increment) {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
+        if (!Libc.IS_LINUX) {
             return;
         }
         try {
-            Linker linker = Linker.nativeLinker();
-            linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+            Libc.linkFunction("nice", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
                     .invokeExact(increment);
         } catch (Throwable e) {
             LOG.warn(
