@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +27,9 @@ public final class ServerJvmOptions {
 
     private static final Pattern OTHER_COLLECTOR = Pattern.compile("-XX:\\+Use(?!G1)\\w+GC");
     private static final Pattern MAX_HEAP_FLAG = Pattern.compile(" MaxHeapSize +:?= (\\d+)");
+
+    /** The nodes of a cluster have the same heap options, so one JVM answers for all of them. */
+    private static final Map<List<String>, Boolean> IS_SMALL_BY_HEAP_OPTIONS = new HashMap<>();
 
     private ServerJvmOptions() {}
 
@@ -46,10 +51,21 @@ public final class ServerJvmOptions {
         }
     }
 
+    private static synchronized boolean isSmallHeap(List<String> userOptions) throws IOException {
+        List<String> heapOptions =
+                userOptions.stream().filter(HEAP_OPTION.asMatchPredicate()).toList();
+        Boolean isSmall = IS_SMALL_BY_HEAP_OPTIONS.get(heapOptions);
+        if (isSmall == null) {
+            isSmall = probeSmallHeap(heapOptions);
+            IS_SMALL_BY_HEAP_OPTIONS.put(heapOptions, isSmall);
+        }
+        return isSmall;
+    }
+
     /** Asks a JVM, which knows the units, the precedence and the default. The node itself reports an invalid option. */
-    private static boolean isSmallHeap(List<String> userOptions) throws IOException {
+    private static boolean probeSmallHeap(List<String> heapOptions) throws IOException {
         List<String> command = new ArrayList<>(List.of(JAVA_PROGRAM));
-        userOptions.stream().filter(HEAP_OPTION.asMatchPredicate()).forEach(command::add);
+        command.addAll(heapOptions);
         command.addAll(List.of("-XX:+PrintFlagsFinal", "-version"));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         try (InputStream output = process.getInputStream()) {
