@@ -24,6 +24,15 @@ public final class LogReader {
 
     private record Batch(Header header, ByteBuffer body) {}
 
+    /** The intact batches at the start of a file, and the bytes after them. */
+    private record LogFile(List<Batch> batches, MemorySegment remainder) {
+        /** Returns whether anything but preallocated zeros follows the batches. */
+        boolean hasTrailingData() {
+            return LongStream.range(0, remainder.byteSize())
+                    .anyMatch(offset -> remainder.get(ValueLayout.JAVA_BYTE, offset) != 0);
+        }
+    }
+
     private LogReader() {}
 
     public static Content readLog(Disk disk) throws IOException {
@@ -35,8 +44,9 @@ public final class LogReader {
         long markedSequence = EndMarker.readSequence(disk);
         boolean hasInvalidEnd = false;
         for (String name : names.reversed()) {
-            List<Batch> batches = readBatches(disk, name);
-            hasInvalidEnd |= markedSequence == 0 && hasDataAfter(disk.mapFile(name), batches);
+            LogFile file = readFile(disk, name);
+            List<Batch> batches = file.batches();
+            hasInvalidEnd |= markedSequence == 0 && file.hasTrailingData();
             if (batches.isEmpty()) {
                 continue;
             }
@@ -46,7 +56,7 @@ public final class LogReader {
                 if (!names.contains(olderName)) {
                     throw new CorruptLogException("log file " + olderName + " is missing");
                 }
-                List<Batch> olderBatches = readBatches(disk, olderName);
+                List<Batch> olderBatches = readFile(disk, olderName).batches();
                 long nextSequence = batches.getFirst().header().sequence();
                 if (olderBatches.isEmpty() || olderBatches.getLast().header().sequence() != nextSequence - 1) {
                     throw new CorruptLogException("log file " + olderName + " lacks batch " + (nextSequence - 1));
@@ -74,7 +84,7 @@ public final class LogReader {
         return disk.listFiles(LogFormat.FILE_PREFIX);
     }
 
-    private static List<Batch> readBatches(Disk disk, String name) throws IOException {
+    private static LogFile readFile(Disk disk, String name) throws IOException {
         MemorySegment file = disk.mapFile(name);
         List<Batch> batches = new ArrayList<>();
         long offset = 0;
@@ -106,17 +116,8 @@ public final class LogReader {
                 throw new CorruptLogException("log file " + name + " is damaged at offset " + offset);
             }
         }
-        return batches;
-    }
-
-    /** Returns whether anything but preallocated zeros follows {@code batches}, the intact start of {@code file}. */
-    private static boolean hasDataAfter(MemorySegment file, List<Batch> batches) {
-        long endOffset = batches.stream()
-                .mapToLong(batch ->
-                        LogFormat.HEADER_BYTES + LogFormat.align(batch.header().bodyLength()))
-                .sum();
-        return LongStream.range(endOffset, file.byteSize())
-                .anyMatch(offset -> file.get(ValueLayout.JAVA_BYTE, offset) != 0);
+        // The file may end within the padding of its last batch.
+        return new LogFile(batches, file.asSlice(Math.min(offset, file.byteSize())));
     }
 
     private static List<ByteBuffer> splitRecords(List<Batch> batches) {
