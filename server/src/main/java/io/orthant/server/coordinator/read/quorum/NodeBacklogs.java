@@ -55,12 +55,8 @@ final class NodeBacklogs {
             this.startNanos = startNanos;
         }
 
-        void addRange(Route route, String nodeId) {
-            getShare(nodeId, startNanos).costNanos += estimateCost(route, nodeId);
-        }
-
-        /** Adds a range of a later pass, which starts at {@code now}. */
-        void addRetry(Route route, String nodeId, long now) {
+        /** Adds a range of the pass that starts at {@code now}. */
+        void addRange(Route route, String nodeId, long now) {
             getShare(nodeId, now).costNanos += estimateCost(route, nodeId);
         }
 
@@ -84,7 +80,7 @@ final class NodeBacklogs {
                 }
             }
             getShare(usualNodeId, startNanos).costNanos -= estimateCost(route, usualNodeId);
-            addRange(route, best);
+            addRange(route, best, startNanos);
             return best;
         }
 

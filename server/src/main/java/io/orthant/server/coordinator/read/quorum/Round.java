@@ -142,9 +142,10 @@ final class Round {
         }
         if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
             if (lastPassNanos < 0) {
+                reserveRanges(assignments, startNanos);
                 divertFromBusyNodes(assignments);
             } else {
-                reserveRetries(assignments, now);
+                reserveRanges(assignments, now);
             }
         }
         // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
@@ -161,11 +162,6 @@ final class Round {
     }
 
     private void divertFromBusyNodes(List<Assignment> assignments) {
-        for (Assignment assignment : assignments) {
-            if (assignment.evaluatorNodeId() != null) {
-                reservation.addRange(assignment.read().getRoute(), assignment.evaluatorNodeId());
-            }
-        }
         assignments.replaceAll(usual -> usual.evaluatorNodeId() == null
                 ? usual
                 : new Assignment(
@@ -174,10 +170,10 @@ final class Round {
                         reservation.divertRange(usual.read().getRoute(), usual.evaluatorNodeId())));
     }
 
-    private void reserveRetries(List<Assignment> assignments, long now) {
+    private void reserveRanges(List<Assignment> assignments, long now) {
         for (Assignment assignment : assignments) {
             if (assignment.evaluatorNodeId() != null) {
-                reservation.addRetry(assignment.read().getRoute(), assignment.evaluatorNodeId(), now);
+                reservation.addRange(assignment.read().getRoute(), assignment.evaluatorNodeId(), now);
             }
         }
     }

@@ -75,7 +75,7 @@ class NodeBacklogsTest {
     void capacityIsSpareWhileFewNodesAreBehind() {
         NodeBacklogs backlogs = new NodeBacklogs("aggregator", balancer, rpc.getDetector());
         NodeBacklogs.Reservation reservation = backlogs.createReservation(1, 0);
-        List.of("n1", "n2", "n3", "n4").forEach(nodeId -> reservation.addRange(ROUTES.getFirst(), nodeId));
+        List.of("n1", "n2", "n3", "n4").forEach(nodeId -> reservation.addRange(ROUTES.getFirst(), nodeId, 0));
         long lateNanos = Duration.ofMillis(50).toNanos();
         reservation.releaseShare("n1");
         reservation.releaseShare("n2");
@@ -89,13 +89,17 @@ class NodeBacklogsTest {
     @Test
     void hedgeTargetNeedsAMuchShorterBacklog() {
         NodeBacklogs backlogs = new NodeBacklogs("aggregator", balancer, rpc.getDetector());
-        backlogs.createReservation(1, 0).addRange(ROUTES.getFirst(), "n1");
-        backlogs.createReservation(1, Duration.ofMillis(50).toNanos()).addRange(ROUTES.getFirst(), "n2");
-        backlogs.createReservation(1, Duration.ofMillis(150).toNanos()).addRange(ROUTES.getFirst(), "n3");
+        reserveRange(backlogs, "n1", Duration.ZERO);
+        reserveRange(backlogs, "n2", Duration.ofMillis(50));
+        reserveRange(backlogs, "n3", Duration.ofMillis(150));
         long now = Duration.ofMillis(200).toNanos();
 
         assertThat(backlogs.hasComparableBacklog("n2", "n1", now)).isTrue();
         assertThat(backlogs.hasComparableBacklog("n3", "n1", now)).isFalse();
+    }
+
+    private static void reserveRange(NodeBacklogs backlogs, String nodeId, Duration startTime) {
+        backlogs.createReservation(1, startTime.toNanos()).addRange(ROUTES.getFirst(), nodeId, startTime.toNanos());
     }
 
     private void runRounds(NodeBacklogs backlogs, int roundCount, int firstNodeSlowdown) {
@@ -119,9 +123,9 @@ class NodeBacklogsTest {
     }
 
     private List<String> assignRanges(NodeBacklogs backlogs, int jobCount) {
-        NodeBacklogs.Reservation reservation =
-                backlogs.createReservation(jobCount, environment.loop().getNanoTime());
-        ROUTES.forEach(route -> reservation.addRange(route, route.getPreferredNodeId()));
+        long now = environment.loop().getNanoTime();
+        NodeBacklogs.Reservation reservation = backlogs.createReservation(jobCount, now);
+        ROUTES.forEach(route -> reservation.addRange(route, route.getPreferredNodeId(), now));
         List<String> nodeIds = ROUTES.stream()
                 .map(route -> reservation.divertRange(route, route.getPreferredNodeId()))
                 .toList();
