@@ -103,11 +103,7 @@ class ReplicaHostTest {
 
     @Test
     void replicaThatMissedASplitAndTheLogCompletesAMajority() {
-        stopNode("n3");
-        simulation.runFor(Duration.ofSeconds(2));
-        split(1);
-        addUsers(0, 3000);
-        addUsers(1, 10);
+        splitAndTruncateLogWithout("n3");
         stopNode("n2");
         simulation.runFor(Duration.ofSeconds(3));
         startNode("n3");
@@ -118,11 +114,7 @@ class ReplicaHostTest {
 
     @Test
     void suspectedReplicaThatMissedASplitDoesNotCountAsASecondLoss() {
-        stopNode("n3");
-        simulation.runFor(Duration.ofSeconds(2));
-        split(1);
-        addUsers(0, 3000);
-        addUsers(1, 10);
+        splitAndTruncateLogWithout("n3");
         stopNode("n2");
         machines.get("n2").getDisk().deleteAllFiles();
         simulation.runFor(Duration.ofSeconds(3));
@@ -135,11 +127,7 @@ class ReplicaHostTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nodeWithOnlyTheRightHalfCompletesTheMajorityOfItsParent(boolean losesRightHalf) {
-        stopNode("n3");
-        simulation.runFor(Duration.ofSeconds(2));
-        split(1);
-        addUsers(0, 3000);
-        addUsers(1, 10);
+        splitAndTruncateLogWithout("n3");
         // n2 stores the second split but not its commit index, and n3 gets ranges 0 and 2 but not range 1.
         Replica parent = hosts.get("n2").findReplica(1);
         long splitIndex = parent.getRaft().getLog().getLastIndex() + 1;
@@ -578,6 +566,15 @@ class ReplicaHostTest {
     private void split(long chunkIndex) {
         assertThat(callLeader(0, (leader, callback) -> leader.proposeSplit(chunkIndex * CHUNK_SIZE, callback)))
                 .isEqualTo(Outcome.DONE);
+    }
+
+    /** Stops the node, then splits off range 1 with 10 users. The 3,000 users of range 0 truncate its log. */
+    private void splitAndTruncateLogWithout(String nodeId) {
+        stopNode(nodeId);
+        simulation.runFor(Duration.ofSeconds(2));
+        split(1);
+        addUsers(0, 3000);
+        addUsers(1, 10);
     }
 
     private static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long... userIds) {
