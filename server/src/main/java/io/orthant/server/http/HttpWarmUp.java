@@ -11,25 +11,21 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.UpdateResponse;
-import io.orthant.server.coordinator.read.ExportStream;
 import io.orthant.server.http.exchange.AccessControl;
 import io.orthant.server.http.exchange.ConnectionHandler;
 import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.MemoryBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
-import io.orthant.server.http.exchange.Response;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.security.AuditLog;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,13 +48,7 @@ final class HttpWarmUp {
                 "/",
                 null,
                 Endpoint.Input.JSON,
-                List.of(
-                        Fields.EXPRESSION,
-                        Fields.UPDATES,
-                        Fields.TIMEOUT_MS,
-                        Fields.EXPORT_FORMAT,
-                        Fields.FROM_ID,
-                        Fields.LAST_ID),
+                List.of(Fields.EXPRESSION, Fields.UPDATES, Fields.TIMEOUT_MS),
                 Endpoint.Execution.INLINE,
                 request -> CompletableFuture.completedFuture(createResult(request.getParameters())));
         MeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -75,10 +65,7 @@ final class HttpWarmUp {
         StringBuilder responses = new StringBuilder();
         for (int index = 0; index < REQUEST_COUNT; index++) {
             responses.setLength(0);
-            for (String body : List.of(
-                    COUNT_BODY,
-                    UPDATE_BODY,
-                    "{\"expression\":\"x\",\"format\":\"roaring64\",\"from_id\":0,\"last_id\":65535}")) {
+            for (String body : List.of(COUNT_BODY, UPDATE_BODY)) {
                 String request = "POST / HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
                 channel.writeInbound(Unpooled.copiedBuffer(request, StandardCharsets.US_ASCII));
             }
@@ -92,25 +79,6 @@ final class HttpWarmUp {
     }
 
     private static Object createResult(Parameters parameters) {
-        if (parameters.find(Fields.EXPORT_FORMAT) != null) {
-            return new Response.Streamed("application/octet-stream", Map.of(), new ExportStream() {
-                int blockCount;
-
-                @Override
-                public List<String> getUnverifiedTags() {
-                    return List.of();
-                }
-
-                @Override
-                public CompletableFuture<ByteBuffer> readBlock() {
-                    return CompletableFuture.completedFuture(
-                            blockCount++ < 2 ? ByteBuffer.allocate(2048).limit(1024 * blockCount) : null);
-                }
-
-                @Override
-                public void close() {}
-            });
-        }
         String expression = parameters.find(Fields.EXPRESSION);
         return expression == null
                 ? new UpdateResponse(parameters.require(Fields.UPDATES).submittedPairCount())

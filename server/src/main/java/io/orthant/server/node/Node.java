@@ -156,7 +156,6 @@ public final class Node implements AutoCloseable {
         loop.execute(() -> {
             core.start();
             backups.start();
-            new ExportWarmUp(environment, core.getView(), core.getQueries()).scheduleExport();
             loop.repeat(
                     DELETED_FILE_CHECK_NANOS,
                     () -> workers.execute(Priority.BACKGROUND, () -> releaseDeletedFiles(disk)));
