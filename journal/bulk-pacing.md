@@ -86,8 +86,8 @@ With 512 MiB heaps ZGC ran without a break, at 0.42 cores per node against 0.12 
   sends about a hundred methods that counts share, in Netty, Jackson, the JDK and the read rounds, back to the interpreter,
   and the nine JVMs then compile on 7 to 9 cores. The load generator starts 300 threads on cold code at the same moment.
   So the benchmark's warm-up now includes two exports at a time, as it includes counts. That is a change of method and no gain:
-  300 simultaneous exports on nodes that have never served one still delay counts by 0.3 to 1 s for some seconds. A node that
-  exports from itself at start-up should remove it, and was not built.
+  300 simultaneous exports on nodes that have never served one still delay counts by 0.3 to 1 s for some seconds. See
+  [the attempt to remove that](#not-kept-exports-at-start-up).
 
 ## The start of 300 exports on 200 machines
 
@@ -101,5 +101,31 @@ of over 150 ms also cuts the rate to a quarter for 0.5 s, since the minimum rate
 | 6bb1067, with both changes and those of [zone-loss.md](zone-loss.md) | 1,920 | Drained after 12 s |
 
 The changes were not measured apart. Throughput still falls to a quarter for the first second and stays low for four, while the compiler runs on all
-nodes. The earlier p99 of 999 ms had a warm-up of 15 s and JVMs of 15 minutes instead of 5, so it is not comparable, and was not repeated. A node
-that exports from itself at start-up is still the next step.
+nodes. The earlier p99 of 999 ms had a warm-up of 15 s and JVMs of 15 minutes instead of 5, so it is not comparable, and was not repeated.
+
+## Not kept: exports at start-up
+
+Nine nodes with 512 MiB heaps on 32 cores; 2^25 users, 1,000 tags, 1,000 counts/s and 500,000 updates/s. About 27 s into the load, 300 exports
+started, 30 of them stalled. They came from a process of their own, so the JVM that timed the counts ran no new code.
+
+**Cause.** With `-Xlog:deoptimization=debug,class+load`, a node hit about 100 uncommon traps and loaded 200 classes in the first 3 s. A second wave on
+the same nodes had 10 and 16, and a count p99 of 52 ms instead of 107. The traps have no common source: heap and sliced buffers in Netty's epoll
+writes, other `List` classes in `Batch`, `Job` and `CompiledJobs`, longer field names in Jackson, the bulk branches, and the linking of lambdas.
+
+In commit 7c1febb, a node that becomes ready plans and exports one chunk of a random range 300 times, and `HttpWarmUp` also streams responses.
+Three alternating pairs of runs, with no failed or wrong count:
+
+| | Without | With |
+|---|---|---|
+| Traps per node in the first 3 s of the exports | 102, 102, 95 | 52, 52, 40 |
+| Count p99 in their first second, ms | 131, 276, 393 | 131, 71, 117 |
+| Count p99 in their first 4 to 5 s, ms | 107, 242, 359 | 96, 62, 262 |
+| Count p99 in the first 10 s of load after the cluster's start, ms | 2,205, 2,564, 2,262 | 1,168, 3,167, 4,396 |
+| And in the next 10 s | 51, 97, 102 | 44, 124, 1,885 |
+
+The p99 beside the exports fell in each pair, but by less than the runs of one version differ, and the start was slower in two pairs. Every restart
+would pay that cost, and in a large cluster also connect to most nodes, while the gain comes once per process. So it was removed.
+
+Half of the traps remained, many of them in Netty's socket code, which an in-memory channel does not run. Reaching them would take requests through
+the node's own listener, with a token and entries in the audit log. A slow start of the pacer was not built: a single export hits the traps, and
+a plan may wait only 2 s, which is less than the recompilation takes.
