@@ -49,7 +49,7 @@ final class ChunkScan {
         return evaluateChunks(target, 1);
     }
 
-    /** Advances by 1 to {@code maxChunkCount} chunks and returns the cardinality in them. */
+    /** Advances by 1 to {@code maxChunkCount} chunks and returns the cardinality in them, or 0 if it is deferred. */
     int countSpan(int maxChunkCount) {
         return evaluateChunks(0, maxChunkCount);
     }

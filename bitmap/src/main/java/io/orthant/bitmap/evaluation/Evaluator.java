@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * clipped to the version's.
  */
 public final class Evaluator {
-    /** The plans of one shared pass. The lists and bitsets of more would no longer fit the L2 cache. */
-    public static final int MAX_SHARED_PLANS = 12;
+    /** The plans of one shared pass. More take more memory, and are no faster (journal/shared-passes.md). */
+    public static final int MAX_SHARED_PLANS = 160;
 
-    /** With longer spans, the plans of a shared pass would evict each other's bitsets from the L2 cache. */
-    private static final int SHARED_SPAN_CHUNKS = 2;
+    private static final int MAX_SHARED_TAGS = 20 * MAX_SHARED_PLANS;
+
+    /** With more plans, the bitsets of a span would evict each other from the CPU caches. */
+    private static final int MAX_PLANS_WITH_SPANS = 48;
 
     /** The estimated nanoseconds after which a page of a breakdown ends, so that counts can run in between. */
     private static final long MAX_PAGE_COST = 3_000_000;
@@ -69,35 +71,16 @@ public final class Evaluator {
     }
 
     public long count(Plan plan, RangeVersion version, IdInterval interval) {
-        try (workspace) {
-            long count = 0;
-            for (ChunkScan scan = new ChunkScan(workspace, plan, version, interval); scan.hasChunk(); ) {
-                count += scan.countSpan(Bitsets.MAX_SPAN_CHUNKS);
-            }
-            return count;
-        }
+        return countAll(List.of(plan), version, interval)[0];
     }
 
     /** Counts many plans chunk by chunk, so that a bitset which several of them read comes from memory once. */
     public long[] countAll(List<Plan> plans, RangeVersion version, IdInterval interval) {
         long[] counts = new long[plans.size()];
         for (int from = 0, to; from < counts.length; from = to) {
-            // A pattern may need all cursors, so at most one such plan is open at a time.
-            to = from + 1;
-            while (to < Math.min(counts.length, from + MAX_SHARED_PLANS)
-                    && !plans.get(to).hasPatterns()) {
-                to++;
-            }
+            to = findPassEnd(plans, from);
             try (workspace) {
-                ChunkScan[] scans = openScans(plans.subList(from, to), version, interval);
-                int spanChunks = scans.length == 1 ? Bitsets.MAX_SPAN_CHUNKS : SHARED_SPAN_CHUNKS;
-                for (long chunk = findNextChunk(scans); chunk != TagCursor.NO_CHUNK; chunk = findNextChunk(scans)) {
-                    for (int index = 0; index < scans.length; index++) {
-                        if (scans[index].getChunkIndex() == chunk) {
-                            counts[from + index] += scans[index].countSpan(spanChunks);
-                        }
-                    }
-                }
+                countTogether(plans.subList(from, to), version, interval, counts, from);
             }
         }
         return counts;
@@ -232,6 +215,43 @@ public final class Evaluator {
         words[index] ^= cleared;
         Arrays.fill(words, index + 1, words.length, 0);
         return index * Long.SIZE + Long.numberOfTrailingZeros(cleared);
+    }
+
+    /** Bounds the cursors of a pass. A pattern may need all of them, so only the first plan may have one. */
+    private static int findPassEnd(List<Plan> plans, int from) {
+        int to = from + 1;
+        for (int tagCount = plans.get(from).keys.length; to < Math.min(plans.size(), from + MAX_SHARED_PLANS); to++) {
+            tagCount += plans.get(to).keys.length;
+            if (tagCount > MAX_SHARED_TAGS || plans.get(to).hasPatterns()) {
+                break;
+            }
+        }
+        return to;
+    }
+
+    /** Adds the result of each plan to {@code counts}, from {@code countOffset} on. */
+    private void countTogether(
+            List<Plan> plans, RangeVersion version, IdInterval interval, long[] counts, int countOffset) {
+        if (plans.size() > 1) {
+            workspace.shareCursors();
+        }
+        int spanChunks = plans.size() <= MAX_PLANS_WITH_SPANS ? Bitsets.MAX_SPAN_CHUNKS : 1;
+        ChunkScan[] scans = new ChunkScan[plans.size()];
+        long chunk = Math.max(interval.firstId(), version.getInterval().firstId()) >> IdInterval.CHUNK_BITS;
+        for (; chunk != TagCursor.NO_CHUNK; chunk = findNextChunk(scans)) {
+            long lastWindowChunk = chunk | (TagCursor.WINDOW_CHUNKS - 1);
+            for (int index = 0; index < scans.length; index++) {
+                // Opening all scans first would evict their cursors from the CPU caches.
+                if (scans[index] == null) {
+                    scans[index] = new ChunkScan(workspace, plans.get(index), version, interval);
+                }
+                workspace.deferredCounts.startRecording(countOffset + index);
+                while (scans[index].getChunkIndex() <= lastWindowChunk) {
+                    counts[countOffset + index] += scans[index].countSpan(spanChunks);
+                }
+            }
+            workspace.deferredCounts.runPrograms(counts);
+        }
     }
 
     private ChunkScan[] openScans(List<Plan> plans, RangeVersion version, IdInterval interval) {

@@ -30,6 +30,8 @@ final class IntersectionNode implements Node {
     /** The indexes of the unions, smallest first. */
     private final int[] order;
 
+    private long chunkIndex;
+
     IntersectionNode(Workspace workspace, UnionClause[] clauses) {
         this.workspace = workspace;
         this.clauses = clauses;
@@ -41,6 +43,7 @@ final class IntersectionNode implements Node {
 
     @Override
     public boolean load(long chunkIndex) {
+        this.chunkIndex = chunkIndex;
         // An insertion sort from the previous chunk's order, which rarely changes.
         for (int position = 0; position < unionCount; position++) {
             int clause = order[position];
@@ -80,7 +83,7 @@ final class IntersectionNode implements Node {
         return chunkCount;
     }
 
-    /** Like {@link #evaluate} for a result of {@link #measureSpan}. */
+    /** Like {@link #evaluate} for a result of {@link #measureSpan}. Returns 0 for a count that it leaves to {@link DeferredCounts}. */
     int evaluateSpan(long target, int chunkCount) {
         Scratch blocks = chunkCount == 1 ? scratch : workspace.spanScratch;
         int depth = blocks.getDepth();
@@ -127,29 +130,37 @@ final class IntersectionNode implements Node {
     }
 
     private int combineBitsets(long target, int chunkCount, Scratch blocks) {
+        DeferredCounts deferredCounts = workspace.deferredCounts;
+        boolean isDeferred = target == 0 && deferredCounts.isRecording() && clauses.length <= FusedPass.MAX_OPERANDS;
         for (UnionClause clause : clauses) {
-            clause.beginPass(chunkCount);
+            isDeferred &= !clause.beginPass(chunkCount, blocks);
         }
-        reducePassOperands(blocks);
-        FusedPass pass = workspace.pass;
-        for (int index = 0; index < clauses.length; index++) {
+        Program program = isDeferred ? deferredCounts.provideProgram(chunkIndex) : workspace.program;
+        reducePassOperands(program, blocks);
+        for (int index = 0, operandCount = 0; index < clauses.length; index++) {
             if (clauses[index].passOperandCount == 0) {
                 continue;
             }
-            if (pass.isFull()) {
+            if (operandCount == FusedPass.MAX_OPERANDS) {
                 long partialResult = blocks.push();
-                pass.execute(partialResult, chunkCount);
-                pass.addOperand(partialResult);
-                pass.endClause(false);
+                program.runPass(partialResult, chunkCount);
+                program.addOperand(partialResult);
+                program.endClause(false);
+                operandCount = 1;
             }
-            clauses[index].addToPass(blocks);
-            pass.endClause(index == unionCount);
+            clauses[index].addToPass(program, blocks);
+            program.endClause(index == unionCount);
+            operandCount += clauses[index].passOperandCount;
         }
-        return pass.execute(target, chunkCount);
+        if (isDeferred) {
+            program.countPass(deferredCounts.getCountIndex(), chunkCount);
+            return 0;
+        }
+        return program.runPass(target, chunkCount);
     }
 
     /** Unites the widest clauses until all operands fit one pass, or until no clause has more than one. */
-    private void reducePassOperands(Scratch blocks) {
+    private void reducePassOperands(Program program, Scratch blocks) {
         while (true) {
             UnionClause widest = clauses[0];
             int operandCount = 0;
@@ -160,7 +171,7 @@ final class IntersectionNode implements Node {
             if (operandCount <= FusedPass.MAX_OPERANDS || widest.passOperandCount == 1) {
                 return;
             }
-            widest.uniteBitsets(blocks);
+            widest.uniteBitsets(program, blocks);
         }
     }
 }

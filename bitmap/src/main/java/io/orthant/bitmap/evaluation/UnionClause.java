@@ -1,6 +1,5 @@
 package io.orthant.bitmap.evaluation;
 
-import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
@@ -40,6 +39,9 @@ final class UnionClause {
     private final int listCapacity;
 
     private long windowStart = -TagCursor.WINDOW_CHUNKS;
+    /** Has a bit for each row with a tag to load again. */
+    private int layeredRows;
+
     private long chunkIndex;
     private int row;
     private long list;
@@ -98,10 +100,10 @@ final class UnionClause {
         if (count > 0) {
             ValueLists.copy(values, 0, list, count);
         }
-        for (int index = findFirstOther(); index < row + rowLength; index++) {
+        for (int index = findFirstOther(row); index < row + rowLength; index++) {
             long entry = table[index];
             if (entry < 0) {
-                count = loadTag(entry).appendValues(values, count);
+                count = loadTag(entry, 0).appendValues(values, count);
             } else {
                 ValueLists.copy(values, count, MappedContainer.getAddress(entry), MappedContainer.getLength(entry));
                 count += MappedContainer.getLength(entry);
@@ -117,10 +119,10 @@ final class UnionClause {
         for (int index = 0; index < table[row + BITSET_COUNT]; index++) {
             ValueLists.gather(members, table[row + BITSETS + index], candidates, count);
         }
-        for (int index = findFirstOther(); index < row + rowLength; index++) {
+        for (int index = findFirstOther(row); index < row + rowLength; index++) {
             long entry = table[index];
             if (entry < 0) {
-                loadTag(entry).addCandidatesTo(members, candidates, count);
+                loadTag(entry, 0).addCandidatesTo(members, candidates, count);
             } else if (MappedContainer.isArray(entry)
                     && MappedContainer.getLength(entry) > count * TagChunk.SEARCH_RATIO) {
                 ValueLists.search(
@@ -160,38 +162,46 @@ final class UnionClause {
         return chunkCount;
     }
 
-    /** Precedes {@link #addToPass} of all clauses, since nested nodes use the same pass. Pushes a scratch block or none. */
-    void beginPass(int chunkCount) {
+    /**
+     * Adds the nodes and the tags that need their cursors to the accumulator at once, since a {@link Program} cannot. Precedes
+     * {@link #addToPass} of all clauses. Pushes one of {@code blocks} or none, and returns whether it did.
+     */
+    boolean beginPass(int chunkCount, Scratch blocks) {
         spanLength = chunkCount;
         bitsetCount = (int) workspace.table[row + BITSET_COUNT];
         accumulator = 0;
-        if (operands.loadedNodeCount > 0) {
-            accumulator = scratch.pushCleared();
+        if (operands.loadedNodeCount > 0 || (layeredRows >>> (chunkIndex - windowStart) & (1 << chunkCount) - 1) != 0) {
+            accumulator = blocks.push();
+            for (int offset = 0; offset < chunkCount; offset++) {
+                Bitsets.clear(locateAccumulator(offset));
+                addLayeredTags(offset);
+            }
             operands.addNodesTo(accumulator, scratch);
         }
         passOperandCount = bitsetCount + (accumulator != 0 || hasListsOrOthers() ? 1 : 0);
+        return accumulator != 0;
     }
 
     /** Reduces several pass operands to one. Pushes one of {@code blocks} or none. */
-    void uniteBitsets(Scratch blocks) {
-        BitsetUnion union = workspace.union;
+    void uniteBitsets(Program program, Scratch blocks) {
         if (accumulator == 0) {
             accumulator = blocks.push();
         } else {
-            union.add(accumulator);
+            program.addSource(accumulator);
         }
         for (int index = 0; index < bitsetCount; index++) {
-            union.add(workspace.table[row + BITSETS + index]);
+            program.addSource(workspace.table[row + BITSETS + index]);
         }
-        union.writeTo(accumulator, spanLength);
+        program.uniteSources(accumulator, spanLength);
         bitsetCount = 0;
         passOperandCount = 1;
     }
 
-    /** Adds the union as operands to the workspace's pass. Pushes one of {@code blocks} or none. */
-    void addToPass(Scratch blocks) {
+    /** Adds the union as operands to the pass of {@code program}. Pushes one of {@code blocks} or none. */
+    void addToPass(Program program, Scratch blocks) {
+        long[] table = workspace.table;
         for (int index = 0; index < bitsetCount; index++) {
-            workspace.pass.addOperand(workspace.table[row + BITSETS + index]);
+            program.addOperand(table[row + BITSETS + index]);
         }
         boolean needsClearing = accumulator == 0 && passOperandCount > bitsetCount;
         if (needsClearing) {
@@ -200,16 +210,21 @@ final class UnionClause {
         if (accumulator == 0) {
             return;
         }
-        workspace.pass.addOperand(accumulator);
-        long spanStart = chunkIndex;
-        for (int offset = 0; offset < spanLength; offset++) {
-            long bitset = accumulator + (long) offset * Bitsets.BYTES;
+        program.addOperand(accumulator);
+        for (int offset = 0, start = row; offset < spanLength; offset++, start += rowLength) {
+            long bitset = locateAccumulator(offset);
             if (needsClearing) {
-                Bitsets.clear(bitset);
+                program.clearBitset(bitset);
             }
-            chunkIndex = spanStart + offset;
-            selectRow();
-            addListsAndOthersTo(bitset);
+            if (table[start + VALUE_COUNT] > 0) {
+                long values = list + (long) offset * LIST_BYTES;
+                program.addContainer(MappedContainer.packArray(values, (int) table[start + VALUE_COUNT]), bitset);
+            }
+            for (int index = findFirstOther(start); index < start + rowLength; index++) {
+                if (table[index] >= 0) {
+                    program.addContainer(table[index], bitset);
+                }
+            }
         }
     }
 
@@ -228,33 +243,26 @@ final class UnionClause {
         return false;
     }
 
-    private void addListsAndOthersTo(long bitset) {
+    private void addLayeredTags(int offset) {
         long[] table = workspace.table;
-        ValueLists.scatter(bitset, list, (int) table[row + VALUE_COUNT]);
-        boolean hasEditedBitsets = false;
-        for (int index = findFirstOther(); index < row + rowLength; index++) {
-            long entry = table[index];
-            if (entry >= 0) {
-                MappedContainer.addTo(entry, bitset);
-            } else if (loadTag(entry).getMappedBitset() == 0) {
-                loadTag(entry).addTo(bitset);
-            } else {
-                workspace.loader.add(loadTag(entry).getMappedBitset());
-                hasEditedBitsets = true;
+        int start = row + offset * rowLength;
+        for (int index = findFirstOther(start); index < start + rowLength; index++) {
+            long bitset = table[index] < 0 ? loadTag(table[index], offset).getMappedBitset() : 0;
+            if (bitset != 0) {
+                workspace.loader.add(bitset);
             }
         }
-        if (hasEditedBitsets) {
-            workspace.loader.flush();
-            for (int index = findFirstOther(); index < row + rowLength; index++) {
-                if (table[index] < 0 && loadTag(table[index]).getMappedBitset() != 0) {
-                    loadTag(table[index]).addTo(bitset);
-                }
+        workspace.loader.flush();
+        for (int index = findFirstOther(start); index < start + rowLength; index++) {
+            if (table[index] < 0) {
+                loadTag(table[index], offset).addTo(locateAccumulator(offset));
             }
         }
     }
 
     private void fillTable() {
         long[] table = workspace.table;
+        layeredRows = 0;
         windowStart = chunkIndex & -TagCursor.WINDOW_CHUNKS;
         for (int offset = 0; offset < TagCursor.WINDOW_CHUNKS; offset++) {
             for (int field = 0; field < BITSETS; field++) {
@@ -292,10 +300,24 @@ final class UnionClause {
                     : tag.appendValues(locateList(offset), valueCount);
             // Removes may leave nothing, and a row with a positive bound must have an operand for the pass.
             table[start + MAX_CARDINALITY] += table[start + VALUE_COUNT] - valueCount;
-        } else {
+        } else if (!tryAddMergedArray(table, offset, tag)) {
+            layeredRows |= 1 << offset;
             table[start + rowLength - (int) ++table[start + OTHER_COUNT]] = ~tagIndex;
             table[start + MAX_CARDINALITY] += cardinality;
         }
+    }
+
+    /** A copy with the edits applied needs no cursor, so its count can be deferred. */
+    private boolean tryAddMergedArray(long[] table, int offset, TagCursor tag) {
+        long values = tag.isArrayWithFewEdits() ? workspace.deferredCounts.allocateList(tag.getMaxCardinality()) : 0;
+        if (values == 0) {
+            return false;
+        }
+        int count = tag.copySortedValues(values);
+        if (count > 0) {
+            addContainer(table, offset, MappedContainer.packArray(values, count));
+        }
+        return true;
     }
 
     private void addContainer(long[] table, int offset, long container) {
@@ -314,17 +336,21 @@ final class UnionClause {
         }
     }
 
-    private int findFirstOther() {
-        return row + rowLength - (int) workspace.table[row + OTHER_COUNT];
+    private int findFirstOther(int start) {
+        return start + rowLength - (int) workspace.table[start + OTHER_COUNT];
+    }
+
+    private long locateAccumulator(int offset) {
+        return accumulator + (long) offset * Bitsets.BYTES;
     }
 
     private long locateList(int offset) {
         return lists + (long) offset * LIST_BYTES;
     }
 
-    private TagCursor loadTag(long entry) {
+    private TagCursor loadTag(long entry, int offset) {
         TagCursor tag = operands.tags[(int) ~entry];
-        tag.load(chunkIndex);
+        tag.load(chunkIndex + offset);
         return tag;
     }
 }

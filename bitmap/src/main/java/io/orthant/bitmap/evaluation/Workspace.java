@@ -1,9 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.BitsetLoader;
-import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagCache;
@@ -27,25 +25,25 @@ final class Workspace implements AutoCloseable {
     static final int MAX_CURSORS = 8192;
 
     /** Enough for a shared pass of typical queries. */
-    private static final int MAX_POOLED_CURSORS = 1024;
+    private static final int MAX_POOLED_CURSORS = 1536;
 
     /** The lists of more tags would evict each other from the L2 cache. */
     private static final int MAX_PREFETCHED_CURSORS = 64;
 
-    /** 2 MiB; further wide patterns visit their tags once per chunk, and further clauses concatenate no lists. */
-    private static final int MAX_WINDOW_BLOCKS = 256;
+    /** 3.5 MiB; further wide patterns visit their tags once per chunk, and further clauses concatenate no lists. */
+    private static final int MAX_WINDOW_BLOCKS = 448;
     /** Enough for a shared pass of typical queries. */
-    private static final int POOLED_TABLE_LENGTH = 1 << 14;
+    private static final int MAX_POOLED_TABLE_LENGTH = 1 << 17;
 
     final Scratch scratch = new Scratch();
     final Scratch spanScratch = new Scratch(Bitsets.MAX_SPAN_CHUNKS);
     final long[] containers = new long[TagCursor.WINDOW_CHUNKS];
-    final FusedPass pass = new FusedPass();
-    final BitsetUnion union = new BitsetUnion();
+    final Program program = new Program();
+    final DeferredCounts deferredCounts = new DeferredCounts();
     final BitsetLoader loader = new BitsetLoader();
 
     /** The tables of all clauses. */
-    long[] table = new long[POOLED_TABLE_LENGTH];
+    long[] table = new long[0];
 
     private int tableLength;
     private final TagCache cache;
@@ -123,13 +121,13 @@ final class Workspace implements AutoCloseable {
             cursors.subList(MAX_POOLED_CURSORS, cursors.size()).clear();
         }
         tableLength = 0;
-        if (table.length > POOLED_TABLE_LENGTH) {
-            table = new long[POOLED_TABLE_LENGTH];
+        if (table.length > MAX_POOLED_TABLE_LENGTH) {
+            table = new long[0];
         }
         sharedCursors = null;
-        union.reset();
+        program.reset();
         loader.reset();
-        pass.reset();
+        deferredCounts.reset();
         windowBlocks.popTo(0);
         spanScratch.popTo(0);
         scratch.popTo(0);

@@ -20,9 +20,6 @@ final class CachedTag {
     /** Their bitsets take half a slab. */
     private static final int MAX_CHUNKS = 256;
 
-    /** Sixteen of the longest arrays with their spare capacity. More means bitsets, which are read faster later. */
-    private static final int MAX_PREFETCH_BYTES = 48 << 10;
-
     // A directory entry is a long: the payload's offset in bytes, then its length and capacity in 16-bit units.
     private static final int LENGTH_SHIFT = 32;
     private static final int CAPACITY_SHIFT = 48;
@@ -194,7 +191,7 @@ final class CachedTag {
         }
         int start = from <= firstChunk ? 0 : (int) getEntry(from);
         int end = hasEntry(to) ? (int) getEntry(to) : byteCount;
-        return Memory.touch(address + start, end - start <= MAX_PREFETCH_BYTES ? end - start : 1);
+        return Memory.touch(address + start, end - start <= TagCursor.MAX_PREFETCH_BYTES ? end - start : 1);
     }
 
     /** Fills {@code directory} with entries of length 0, and returns the size of the whole tag in bytes. */

@@ -213,7 +213,7 @@ final class DeltaCursor extends LayerCursor {
         removeCount = end - start - addCount;
     }
 
-    /** Applies the edits to {@code count} sorted values with room for the adds, and returns the new count. */
+    @Override
     int applyEditsToValues(long values, int count) {
         int[] page = memory.getPage(log);
         int newCount = count;

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a tag's record in a segment file. Its owner keeps the file reachable. */
 final class FileCursor extends LayerCursor {
-    /** Of one window. The processor itself reads longer arrays ahead while they are scattered. */
-    private static final int MAX_PREFETCH_BYTES = 6 << 10;
-
     /** A record's header fields, and the addresses of its entries with their keys and of its payloads. */
     record Extents(
             long firstChunk,
@@ -146,11 +143,21 @@ final class FileCursor extends LayerCursor {
     }
 
     @Override
+    int applyEditsToValues(long values, int count) {
+        int newCount = count;
+        for (int index = 0; index < removeCount + addCount; index++) {
+            newCount = ValueLists.editSorted(
+                    values, newCount, ValueLists.getValue(payload, 1 + index), index >= removeCount);
+        }
+        return newCount;
+    }
+
+    @Override
     int prefetch(long from) {
         int first = findEntry(from);
         int start = getEnd(first - 1);
         int byteCount = (getEnd(Math.min(first + TagCursor.WINDOW_CHUNKS, entryCount) - 1) - start) * Character.BYTES;
-        if (byteCount <= 0 || byteCount > MAX_PREFETCH_BYTES) {
+        if (byteCount <= 0 || byteCount > TagCursor.MAX_PREFETCH_BYTES) {
             return 0;
         }
         long address = payloads + (long) start * Character.BYTES;

@@ -41,6 +41,9 @@ abstract sealed class LayerCursor permits FileCursor, DeltaCursor {
     /** Applies the edits to a bitset that holds only this tag. */
     abstract void applyEdits(long bitset);
 
+    /** Applies the edits to {@code count} sorted values with room for the adds, and returns the new count. */
+    abstract int applyEditsToValues(long values, int count);
+
     /** Saves the bit at each remove, from {@code savedBits[offset]} on. May overwrite one further element. */
     abstract void saveBits(long bitset, byte[] savedBits, int offset);
 

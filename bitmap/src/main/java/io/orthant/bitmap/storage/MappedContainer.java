@@ -21,6 +21,11 @@ public final class MappedContainer {
         return length == 0 ? 0 : (payload & -2L) << ADDRESS_SHIFT | (long) encoding << LENGTH_BITS | length;
     }
 
+    /** {@code count} must be positive. */
+    public static long packArray(long values, int count) {
+        return pack(Containers.ARRAY, values, count);
+    }
+
     public static boolean isArray(long container) {
         return getEncoding(container) == Containers.ARRAY;
     }

@@ -12,6 +12,9 @@ public abstract sealed class TagChunk permits TagCursor {
     /** A binary search per candidate beats scattering an array that is this many times longer. */
     public static final int SEARCH_RATIO = 24;
 
+    /** Each edit of a sorted array moves half of it. */
+    private static final int MAX_SORTED_EDIT_COUNT = 32;
+
     private static final LayerCursor[] NO_CURSORS = {};
 
     final Scratch scratch;
@@ -66,6 +69,23 @@ public abstract sealed class TagChunk permits TagCursor {
     /** Returns whether the chunk is a concatenation of lists, to which {@link #appendLists} applies. */
     public boolean isConcatenation() {
         return (removeCount | maskingLayers) == 0 && maxCardinality < Bitsets.BITS;
+    }
+
+    /** Returns whether {@link #copySortedValues} applies. */
+    public boolean isArrayWithFewEdits() {
+        return maskingLayers == 0
+                && encoding == Containers.ARRAY
+                && maxCardinality - length + removeCount <= MAX_SORTED_EDIT_COUNT;
+    }
+
+    /** Writes the members to {@code values}, which has room for {@link #getMaxCardinality}, and returns their count. */
+    public int copySortedValues(long values) {
+        ValueLists.copy(values, 0, locatePayload(values), length);
+        int count = length;
+        for (int layers = editLayers; layers != 0; layers &= layers - 1) {
+            count = cursors[getLowest(layers)].applyEditsToValues(values, count);
+        }
+        return count;
     }
 
     /** Overwrites the block {@code target} with the chunk. */

@@ -19,6 +19,9 @@ public final class TagCursor extends TagChunk {
     /** The chunks that are read ahead at once: those of a typical range, and of a branch in a delta. */
     public static final int WINDOW_CHUNKS = 16;
 
+    /** Of one window. Longer arrays are not copied, so they are prefetched just before they are scattered. */
+    static final int MAX_PREFETCH_BYTES = 6 << 10;
+
     /** Sets of layers are bit masks. */
     static final int MAX_LAYERS = 30;
 
