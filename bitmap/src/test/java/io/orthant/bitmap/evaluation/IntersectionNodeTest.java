@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.Stores;
+import io.orthant.bitmap.storage.TagCache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +18,8 @@ import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IntersectionNodeTest {
     private static final int CHUNK_COUNT = 22;
@@ -49,16 +52,7 @@ class IntersectionNodeTest {
 
     @Test
     void endsSpansAtOtherEncodingsEditsAndIntervalBounds() throws IOException {
-        int[] drawCounts = {0, 30, 500, 3000, 3000, 20_000};
-        for (int index = 0; index < 24; index++) {
-            int usualCount = drawCounts[index % drawCounts.length];
-            addTag(IntStream.range(0, CHUNK_COUNT)
-                    .flatMap(chunk -> random.ints(
-                            random.nextInt(16) == 0 ? drawCounts[random.nextInt(drawCounts.length)] : usualCount,
-                            chunk * Bitsets.BITS,
-                            (chunk + 1) * Bitsets.BITS)));
-        }
-        Stores.runCheckpoint(store, true);
+        storeTagsOfMixedEncodings();
         for (int round = 0; round < 400; round++) {
             if (round >= 200) {
                 addMembers(random.nextInt(tags.size()), random.ints(1, 0, USER_COUNT));
@@ -81,6 +75,64 @@ class IntersectionNodeTest {
             assertThat(count).as("%s in %s", expression, interval).isEqualTo(expected.cardinality());
             assertThat(evaluator.countAll(List.of(plan, plan), store.getVersion(), interval))
                     .containsOnly(count);
+        }
+    }
+
+    /** The widest clauses exceed the limits of a pass on tags, window blocks and merged lists. */
+    @ParameterizedTest
+    @CsvSource({"0, 3, 0", "100, 3, 0", "100, 20, 0", "1500, 3, 0", "100, 3, 64"})
+    void countsManyPlansInSharedPasses(int editCount, int maxClauseWidth, long cacheMebibytes) throws IOException {
+        storeTagsOfMixedEncodings();
+        editAllTags(editCount);
+        Stores.runCheckpoint(store, false);
+        editAllTags(editCount);
+        IdInterval interval = new IdInterval(1000, USER_COUNT - 1000);
+        List<Plan> plans = new ArrayList<>();
+        long[] expectedCounts = new long[2 * Evaluator.MAX_SHARED_PLANS + 10];
+        for (int index = 0; index < expectedCounts.length; index++) {
+            BitSet expected = new BitSet();
+            expected.set((int) interval.firstId(), (int) interval.lastId() + 1);
+            StringJoiner expression = new StringJoiner(" AND ");
+            for (int clause = random.nextInt(10); clause >= 0; clause--) {
+                int[] union = random.ints(1 + random.nextInt(maxClauseWidth), 0, tags.size())
+                        .toArray();
+                expression.add(applyClause(expected, clause == 1, union));
+            }
+            plans.add(compilePlan(expression));
+            expectedCounts[index] = expected.cardinality();
+        }
+
+        long[] counts = new Evaluator(new TagCache(cacheMebibytes << 20)).countAll(plans, store.getVersion(), interval);
+
+        assertThat(counts).isEqualTo(expectedCounts);
+    }
+
+    private void storeTagsOfMixedEncodings() throws IOException {
+        int[] drawCounts = {0, 30, 500, 3000, 3000, 20_000};
+        for (int index = 0; index < 24; index++) {
+            int usualCount = drawCounts[index % drawCounts.length];
+            addTag(IntStream.range(0, CHUNK_COUNT)
+                    .flatMap(chunk -> random.ints(
+                            random.nextInt(16) == 0 ? drawCounts[random.nextInt(drawCounts.length)] : usualCount,
+                            chunk * Bitsets.BITS,
+                            (chunk + 1) * Bitsets.BITS)));
+        }
+        Stores.runCheckpoint(store, true);
+    }
+
+    /** Adds {@code editCount} random users to each tag, and removes up to as many members. */
+    private void editAllTags(int editCount) {
+        for (int index = 0; index < tags.size(); index++) {
+            addMembers(index, random.ints(editCount, 0, USER_COUNT));
+            BitSet members = tags.get(index);
+            long[] removedIds = random.ints(editCount, 0, USER_COUNT)
+                    .mapToLong(members::nextSetBit)
+                    .filter(id -> id >= 0)
+                    .toArray();
+            for (long id : removedIds) {
+                members.clear((int) id);
+            }
+            Stores.apply(store, UpdateBatch.Kind.REMOVE, "t" + index, removedIds);
         }
     }
 

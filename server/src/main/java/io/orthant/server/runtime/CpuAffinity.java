@@ -11,30 +11,42 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
 
-/** The CPUs on which the calling thread may run. Only for Linux. */
+/** The CPUs on which the calling thread may run. */
 final class CpuAffinity {
     /** The kernel's limit of 8,192 CPUs. */
     private static final int MASK_WORDS = 128;
 
-    private static final FunctionDescriptor SIGNATURE = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
-    private static final MethodHandle GET_AFFINITY = Libc.linkFunction("sched_getaffinity", SIGNATURE);
-    private static final MethodHandle SET_AFFINITY = Libc.linkFunction("sched_setaffinity", SIGNATURE);
+    private static final int MAX_FEW_CPUS = 4;
+
+    private static final class Functions {
+        static final FunctionDescriptor SIGNATURE = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+        static final MethodHandle GET_AFFINITY = Libc.linkFunction("sched_getaffinity", SIGNATURE);
+        static final MethodHandle SET_AFFINITY = Libc.linkFunction("sched_setaffinity", SIGNATURE);
+    }
 
     private CpuAffinity() {}
 
-    /** Returns no CPU if the kernel refuses the call. */
+    /** With few CPUs the event loop needs a priority that would starve a pinned worker, so none is pinned. */
+    static boolean hasManyCpus() {
+        return getCpus().cardinality() > MAX_FEW_CPUS;
+    }
+
+    /** Returns no CPU if the kernel is not Linux or refuses the call. */
     static BitSet getCpus() {
+        if (!Libc.IS_LINUX) {
+            return new BitSet();
+        }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
-            callFunction(GET_AFFINITY, mask);
+            callFunction(Functions.GET_AFFINITY, mask);
             return BitSet.valueOf(mask.toArray(JAVA_LONG));
         }
     }
 
-    /** Has no effect if the kernel refuses {@code cpus}. */
+    /** Only for Linux. Has no effect if the kernel refuses {@code cpus}. */
     static void setCpus(BitSet cpus) {
         try (Arena arena = Arena.ofConfined()) {
-            callFunction(SET_AFFINITY, arena.allocateFrom(JAVA_LONG, cpus.toLongArray()));
+            callFunction(Functions.SET_AFFINITY, arena.allocateFrom(JAVA_LONG, cpus.toLongArray()));
         }
     }
 

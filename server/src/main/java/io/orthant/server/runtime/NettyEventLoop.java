@@ -18,7 +18,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
      * Nine times a normal thread's CPU share. Beside workers, compilers and the collector, the loop of a small machine
      * would get a third of a core, and its peers would take the node for failed. See journal/scale-runs.md.
      */
-    private static final int NICENESS = -10;
+    private static final int NICENESS_WITH_FEW_CPUS = -10;
+
+    /** Twice a normal thread's share. More would starve a worker that is pinned to the same CPU. See journal/bursts.md. */
+    private static final int NICENESS_WITH_MANY_CPUS = -3;
 
     private final IoEventLoop ioLoop;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -34,7 +37,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
         // Starts the thread now, so that it cannot inherit the priority of a background thread.
-        ioLoop.execute(() -> ThreadPriority.addNiceness(NICENESS));
+        ioLoop.execute(() -> ThreadPriority.addNiceness(
+                CpuAffinity.hasManyCpus() ? NICENESS_WITH_MANY_CPUS : NICENESS_WITH_FEW_CPUS));
     }
 
     public IoEventLoop getIoLoop() {

@@ -5,28 +5,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Pins each worker of a pool to its own CPU while tasks queue up. The kernel may otherwise leave several of them on one CPU
- * for a whole burst. Without a backlog they are unpinned, since a pinned thread wakes up more slowly. See
- * journal/bursts.md.
+ * Pins a worker to its own CPU during a long task. The kernel may otherwise leave several of them on one CPU for a whole
+ * burst. In between they are unpinned, since a pinned thread wakes up more slowly. See journal/bursts.md.
  */
 final class WorkerPinning {
-    /** A task waits this long only if no worker was idle. */
-    static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** Under a lasting backlog, pinned workers would leave no CPU idle for the writes. */
+    private static final double MAX_PINNED_SHARE = 0.2;
 
-    /** Above this share of late tasks the backlog is lasting, and pinned workers would leave no CPU idle for the writes. */
-    private static final double MAX_LATE_SHARE = 0.15;
-
-    /** About two seconds of a busy worker's tasks, and many times those of a burst. */
-    static final int LATE_SHARE_SAMPLE_COUNT = 4_096;
+    /** The unused share that a worker may spend at once: longer than a burst. */
+    static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final class Worker {
         final BitSet ownCpu = new BitSet();
-        boolean isPinned;
-        double lateShare;
+        long creditNanos = MAX_CREDIT_NANOS;
+        long lastUnpinNanos = System.nanoTime();
     }
 
-    private final BitSet allowedCpus =
-            "Linux".equals(System.getProperty("os.name")) ? CpuAffinity.getCpus() : new BitSet();
+    private final BitSet allowedCpus = CpuAffinity.getCpus();
     private final ThreadLocal<Worker> workers;
     private final boolean isEnabled;
 
@@ -35,7 +30,7 @@ final class WorkerPinning {
         int[] cpus = allowedCpus.stream().toArray();
         // With fewer workers than CPUs, as under a container's quota, the chosen CPUs could be those of a busy
         // neighbor.
-        isEnabled = cpus.length > 1 && workerCount * nodeCount >= cpus.length;
+        isEnabled = CpuAffinity.hasManyCpus() && workerCount * nodeCount >= cpus.length;
         AtomicInteger nextPosition = new AtomicInteger(nodeIndex);
         workers = ThreadLocal.withInitial(() -> {
             Worker worker = new Worker();
@@ -45,18 +40,26 @@ final class WorkerPinning {
         });
     }
 
-    /** A worker calls this before a task that has waited for {@code queueNanos}. */
-    void adjustAffinity(long queueNanos, boolean hasQueuedTasks) {
+    void runPinned(Runnable task) {
         if (!isEnabled) {
+            task.run();
             return;
         }
         Worker worker = workers.get();
-        boolean isLate = queueNanos >= BACKLOG_NANOS;
-        worker.lateShare += ((isLate ? 1 : 0) - worker.lateShare) / LATE_SHARE_SAMPLE_COUNT;
-        boolean shouldPin = worker.lateShare < MAX_LATE_SHARE && (isLate || (worker.isPinned && hasQueuedTasks));
-        if (shouldPin != worker.isPinned) {
-            worker.isPinned = shouldPin;
-            CpuAffinity.setCpus(shouldPin ? worker.ownCpu : allowedCpus);
+        long startNanos = System.nanoTime();
+        long earnedNanos = (long) (MAX_PINNED_SHARE / (1 - MAX_PINNED_SHARE) * (startNanos - worker.lastUnpinNanos));
+        long creditNanos = Math.min(MAX_CREDIT_NANOS, worker.creditNanos + earnedNanos);
+        if (creditNanos <= 0) {
+            task.run();
+            return;
+        }
+        CpuAffinity.setCpus(worker.ownCpu);
+        try {
+            task.run();
+        } finally {
+            CpuAffinity.setCpus(allowedCpus);
+            worker.lastUnpinNanos = System.nanoTime();
+            worker.creditNanos = creditNanos - (worker.lastUnpinNanos - startNanos);
         }
     }
 }

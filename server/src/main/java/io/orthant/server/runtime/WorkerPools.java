@@ -57,14 +57,9 @@ public final class WorkerPools implements Workers, AutoCloseable {
 
     @Override
     public void execute(Priority priority, Runnable task) {
-        ThreadPoolExecutor pool = getPool(priority);
-        long submitNanos = System.nanoTime();
-        pool.execute(() -> {
+        getPool(priority).execute(() -> {
             try {
-                if (priority == Priority.INTERACTIVE) {
-                    pinning.adjustAffinity(
-                            System.nanoTime() - submitNanos, !pool.getQueue().isEmpty());
-                } else if (priority == Priority.BULK) {
+                if (priority == Priority.BULK) {
                     waitForInteractiveQueue();
                 }
                 if (!isClosed) {
@@ -74,6 +69,11 @@ public final class WorkerPools implements Workers, AutoCloseable {
                 fatalErrorHandler.accept(e);
             }
         });
+    }
+
+    @Override
+    public void runOnOwnCpu(Runnable task) {
+        pinning.runPinned(task);
     }
 
     @Override

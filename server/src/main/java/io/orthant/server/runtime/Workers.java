@@ -18,6 +18,11 @@ public interface Workers {
     /** Runs {@code task} on a worker, and stops the node if it throws. Any thread may call it. */
     void execute(Priority priority, Runnable task);
 
+    /** Runs a long {@code task} on the calling {@code INTERACTIVE} worker, if possible on a CPU without another one. */
+    default void runOnOwnCpu(Runnable task) {
+        task.run();
+    }
+
     /** Returns the number of threads that run {@code INTERACTIVE}, {@code WRITE} and {@code BULK} tasks. */
     int getParallelism();
 }

@@ -1,5 +1,6 @@
 package io.orthant.server.runtime;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -17,8 +18,8 @@ class WorkerPinningTest {
     private final int cpuCount = allowedCpus.cardinality();
 
     @BeforeEach
-    void requireSeveralCpus() {
-        assumeThat(cpuCount).isGreaterThan(1);
+    void requireManyCpus() {
+        assumeThat(CpuAffinity.hasManyCpus()).isTrue();
     }
 
     @AfterEach
@@ -27,27 +28,20 @@ class WorkerPinningTest {
     }
 
     @Test
-    void pinsAWorkerFromALateTaskUntilTheQueueIsEmpty() {
-        WorkerPinning pinning = new WorkerPinning(cpuCount, 0, 1);
-
-        pinning.adjustAffinity(0, true);
-        assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
-        pinning.adjustAffinity(WorkerPinning.BACKLOG_NANOS, true);
-        assertThat(CpuAffinity.getCpus().cardinality()).isOne();
-        pinning.adjustAffinity(0, true);
-        assertThat(CpuAffinity.getCpus().cardinality()).isOne();
-        pinning.adjustAffinity(0, false);
+    void pinsAWorkerOnlyDuringTheTask() {
+        assertThat(getCpusDuringTask(new WorkerPinning(cpuCount, 0, 1)).cardinality()).isOne();
         assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
     }
 
     @Test
-    void unpinsAWorkerUnderALastingBacklog() {
+    void stopsPinningAWorkerUnderALastingBacklog() {
         WorkerPinning pinning = new WorkerPinning(cpuCount, 0, 1);
-        for (int index = 0; index < WorkerPinning.LATE_SHARE_SAMPLE_COUNT; index++) {
-            pinning.adjustAffinity(WorkerPinning.BACKLOG_NANOS, true);
-        }
 
-        assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
+        pinning.runPinned(() -> new CompletableFuture<>()
+                .completeOnTimeout("done", 2 * WorkerPinning.MAX_CREDIT_NANOS, TimeUnit.NANOSECONDS)
+                .join());
+
+        assertThat(getCpusDuringTask(pinning)).isEqualTo(allowedCpus);
     }
 
     @Test
@@ -72,12 +66,12 @@ class WorkerPinningTest {
     }
 
     private static BitSet pinNewThread(WorkerPinning pinning) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            pinning.adjustAffinity(WorkerPinning.BACKLOG_NANOS, true);
-                            return CpuAffinity.getCpus();
-                        },
-                        Thread.ofPlatform()::start)
-                .join();
+        return CompletableFuture.supplyAsync(() -> getCpusDuringTask(pinning), Thread.ofPlatform()::start).join();
+    }
+
+    private static BitSet getCpusDuringTask(WorkerPinning pinning) {
+        BitSet cpus = new BitSet();
+        pinning.runPinned(() -> cpus.or(CpuAffinity.getCpus()));
+        return cpus;
     }
 }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import org.jspecify.annotations.Nullable;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
@@ -60,7 +61,9 @@ final class Batcher {
                     taken.add(query);
                 }
             }
-            burstGate.recordStart(queuedCount - queries.size(), taken.size());
+            if (burstGate != null) {
+burstGate.recordStart(queuedCount - queries.size(), taken.size());
+}
             if (taken.isEmpty()) {
                 if (inFlightCount == 0) {
                     queuesByScope.remove(scope, this);
@@ -81,7 +84,9 @@ final class Batcher {
         }
 
         void releaseSlot(int queryCount) {
-            burstGate.recordEnd(queryCount);
+            if (burstGate != null) {
+burstGate.recordEnd(queryCount);
+}
             inFlightCount--;
             if (inFlightCount == 0 || !queries.isEmpty()) {
                 pacer.requestFlush();
@@ -91,8 +96,7 @@ final class Batcher {
 
     private final EventLoop loop;
     private final Pacing pacing;
-    private final BurstGate burstGate;
-    private final boolean isEntry;
+    private final @Nullable BurstGate burstGate;
     private final int maxInFlightCount;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
@@ -110,29 +114,32 @@ final class Batcher {
             int maxInFlightCount,
             int maxUnpacedMessageCount,
             ToIntFunction<Batch> batchStarter) {
-        this.isEntry = isEntry;
         this.maxInFlightCount = maxInFlightCount;
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
         pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
-        burstGate = new BurstGate(loop, () -> {
-            for (ScopeQueue queue : queuesByScope.values()) {
-                queue.hasExtraSlot = isEntry;
-                queue.pacer.requestFlush();
-            }
-        });
+        burstGate = isEntry ? new BurstGate(loop, this::startExtraBatches) : null;
     }
 
     /** The caller bounds the number of unfinished queries. */
     void submitQuery(Query query) {
         ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
         queue.queries.add(query);
-        burstGate.recordArrival();
+        if (burstGate != null) {
+burstGate.recordArrival();
+}
         queue.pacer.requestFlush();
     }
 
+    private void startExtraBatches() {
+        for (ScopeQueue queue : queuesByScope.values()) {
+            queue.hasExtraSlot = true;
+            queue.pacer.requestFlush();
+        }
+    }
+
     private boolean isInBurst() {
-        return isEntry && burstGate.isInBurst();
+        return burstGate != null && burstGate.isInBurst();
     }
 }

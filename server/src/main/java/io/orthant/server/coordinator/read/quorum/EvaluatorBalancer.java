@@ -35,6 +35,11 @@ final class EvaluatorBalancer {
     /** Below this utilization queueing costs less than a follower's delay and its occasional retry. */
     private static final double MIN_BUSY_SHARE = 0.2;
 
+    /** The same from {@link #MANY_WORKERS} on, of which one is usually idle at this utilization. */
+    private static final double MIN_BUSY_SHARE_OF_MANY_WORKERS = 0.6;
+
+    private static final int MANY_WORKERS = 4;
+
     /** Above the noise of a measurement window. */
     private static final double MARGIN = 0.05;
 
@@ -65,6 +70,7 @@ final class EvaluatorBalancer {
     private final FailureDetector detector;
     private final Counter followerCounter;
     private final Set<String> polledNodeIds = new HashSet<>();
+    private final double minBusyShare;
     private final RandomGenerator random;
     private final Map<String, NodeLoad> loadsByNodeId = new HashMap<>();
     private final Map<Long, Choice> choicesByRangeId = new HashMap<>();
@@ -73,6 +79,8 @@ final class EvaluatorBalancer {
         this.rpc = rpc;
         detector = rpc.getDetector();
         loop = environment.loop();
+        minBusyShare =
+                environment.workers().getParallelism() < MANY_WORKERS ? MIN_BUSY_SHARE : MIN_BUSY_SHARE_OF_MANY_WORKERS;
         random = environment.random();
         followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
     }
@@ -125,10 +133,10 @@ final class EvaluatorBalancer {
             return current;
         }
         double currentShare = getBusyShare(current, now);
-        if (!current.equals(leader) && getBusyShare(leader, now) + rangeShare < MIN_BUSY_SHARE - MARGIN) {
+        if (!current.equals(leader) && getBusyShare(leader, now) + rangeShare < minBusyShare - MARGIN) {
             return random.nextDouble() < GAIN ? leader : current;
         }
-        if (currentShare < MIN_BUSY_SHARE) {
+        if (currentShare < minBusyShare) {
             return current;
         }
         String best = current;

@@ -117,12 +117,12 @@ final class RangeRead {
      * @param hasCandidate whether an evaluation awaits attestations; once a majority has attested, it has failed
      */
     @Nullable
-    String chooseEvaluator(boolean hasCandidate, long now) {
+    String chooseEvaluator(boolean hasCandidate, boolean isInBurst, long now) {
         if (hasAwaited(evaluatorAttempts) || (hasCandidate && !hasMajorityAttested())) {
             return null;
         }
         String usual = isRetry() ? null : reader.balancer.chooseEvaluator(route, now);
-        if (usual != null && !reader.detector.isSuspected(usual)) {
+        if (usual != null && !shouldAvoid(usual, isInBurst)) {
             return usual;
         }
         String leader = route.leaderNodeId();
@@ -140,6 +140,12 @@ final class RangeRead {
             }
         }
         return best == null || isHedgeFutile(best.nodeId()) ? null : best.nodeId();
+    }
+
+    /** A burst delays probes, and one node's share of it would take the other replicas longer than that delay. */
+    private boolean shouldAvoid(String nodeId, boolean isInBurst) {
+        return reader.detector.isSuspected(nodeId)
+                && (!isInBurst || reader.detector.isProbeOverdue(nodeId, ReplicaHedgeRule.MAX_SILENCE_NANOS));
     }
 
     /** With two replicas left, both may have a backlog, and each would otherwise get the other's work on top. */

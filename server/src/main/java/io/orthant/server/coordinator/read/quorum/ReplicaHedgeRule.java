@@ -13,7 +13,7 @@ final class ReplicaHedgeRule implements HedgeRule {
     /** Under load, scheduling delays look like silence. */
     static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
+    static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
 
     /** A node that is suspected for its slow workers still attests at once. */
     private static final long ATTESTER_SILENCE_NANOS = MILLISECONDS.toNanos(5);
@@ -35,7 +35,9 @@ final class ReplicaHedgeRule implements HedgeRule {
             detector.probeLateNode(nodeId, timing.ageNanos());
         }
         boolean isSuspected = detector.isSuspected(nodeId);
-        long silenceNanos = Math.clamp(2 * timing.typicalNanos(), MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+        long silenceNanos = batch.isInBurst()
+                ? MAX_SILENCE_NANOS
+                : Math.clamp(2 * timing.typicalNanos(), MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
         if (isSuspected && detector.isSilent(nodeId, attempt.isExpensive() ? silenceNanos : ATTESTER_SILENCE_NANOS)) {
             return Decision.HEDGE;
         }

@@ -128,7 +128,7 @@ final class Round {
                     unavailable.add(piece);
                 }
                 if (!read.isBackingOff()) {
-                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), now);
+                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), batch.isInBurst(), now);
                     assignments.add(new Assignment(read, piece, evaluator));
                 }
             }

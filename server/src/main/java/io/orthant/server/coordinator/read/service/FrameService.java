@@ -41,6 +41,9 @@ public final class FrameService {
      */
     private static final long DELEGATION_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+    /** Over a millisecond of evaluation, and only a backlog collects so many. */
+    private static final int MIN_LONG_TASK_JOB_COUNT = 16;
+
     private record Assignment(LocalReplica replica, long minimumIndex) {}
 
     private final Environment environment;
@@ -167,12 +170,18 @@ public final class FrameService {
                 } else {
                     interactiveTasks.addLast(task);
                 }
-                environment
-                        .workers()
-                        .execute(
-                                Workers.Priority.INTERACTIVE,
-                                () -> interactiveTasks.remove().run());
+                environment.workers().execute(Workers.Priority.INTERACTIVE, this::runInteractiveTask);
             }
+        }
+    }
+
+    /** A worker calls it. */
+    private void runInteractiveTask() {
+        RangeTask task = interactiveTasks.remove();
+        if (task.getJobCount() >= MIN_LONG_TASK_JOB_COUNT) {
+            environment.workers().runOnOwnCpu(task);
+        } else {
+            task.run();
         }
     }
 

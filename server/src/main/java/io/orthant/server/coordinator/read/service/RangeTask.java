@@ -78,6 +78,10 @@ final class RangeTask implements Runnable {
         load.addBusyTime(elapsedNanos);
     }
 
+    synchronized int getJobCount() {
+        return jobCount;
+    }
+
     synchronized boolean isTaken() {
         return view == null;
     }
