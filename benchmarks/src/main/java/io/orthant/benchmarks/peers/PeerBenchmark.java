@@ -43,7 +43,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     }
 
     /** The numbers of queries per shared pass that the throughput is measured at. */
-    private static final int[] PASS_SIZES = {1, 4, 16, 64};
+    private static final int[] PASS_SIZES = {1, 16, 128};
 
     private static final int THROUGHPUT_QUERIES_PER_THREAD = 256;
 

@@ -20,7 +20,7 @@ public final class Stores {
         return RangeStore.open(IdInterval.ALL, List.of());
     }
 
-    static void apply(RangeStore store, UpdateBatch.Kind kind, String tag, long... userIds) {
+    public static void apply(RangeStore store, UpdateBatch.Kind kind, String tag, long... userIds) {
         store.apply(
                 new UpdateBatch.Builder().append(kind, tag, IdSet.of(userIds)).build());
     }

@@ -1,11 +1,11 @@
 package io.orthant.server.runtime;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,8 @@ class WorkerPinningTest {
 
     @Test
     void pinsAWorkerOnlyDuringTheTask() {
-        assertThat(getCpusDuringTask(new WorkerPinning(cpuCount, 0, 1)).cardinality()).isOne();
+        assertThat(getCpusDuringTask(new WorkerPinning(cpuCount, 0, 1)).cardinality())
+                .isOne();
         assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
     }
 
@@ -66,7 +67,8 @@ class WorkerPinningTest {
     }
 
     private static BitSet pinNewThread(WorkerPinning pinning) {
-        return CompletableFuture.supplyAsync(() -> getCpusDuringTask(pinning), Thread.ofPlatform()::start).join();
+        return CompletableFuture.supplyAsync(() -> getCpusDuringTask(pinning), Thread.ofPlatform()::start)
+                .join();
     }
 
     private static BitSet getCpusDuringTask(WorkerPinning pinning) {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Counts while updates stream in and one node fails. Latencies are in simulated time, so they are deterministic. */
@@ -93,6 +94,25 @@ class CountsUnderFaultsTest {
     void failedDelegateIsHedged(Fault fault, String nodeId) {
         startCluster(3, FanOut.FORWARD_TREE);
         checkFault(fault, cluster.getNode(nodeId));
+    }
+
+    /** The first burst meets the fault unprepared, and the later ones meet a suspected node. */
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "KILL", "CUT"})
+    void burstsDoNotWaitForASilentNode(Fault fault) {
+        startCluster(4, FanOut.DEFAULT);
+        runLoad(Duration.ofMillis(300), () -> true);
+        simulation.runFor(Duration.ofSeconds(1));
+        injectFault(fault, cluster.nodes.getFirst());
+        for (int burst = 0; burst < 3; burst++) {
+            long startNanos = simulation.getNanoTime();
+            Stream.generate(() -> cluster.nodes.getLast().queries().count("a", ReadCluster.EVERYWHERE))
+                    .limit(100)
+                    .toList()
+                    .forEach(response ->
+                            assertThat(simulation.awaitResult(response).count()).isEqualTo(sentCount));
+            assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos)).isLessThan(Duration.ofMillis(150));
+        }
     }
 
     private void checkFault(Fault fault, TestNode faultyNode) {

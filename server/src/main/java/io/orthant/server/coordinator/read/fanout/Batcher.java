@@ -1,6 +1,5 @@
 package io.orthant.server.coordinator.read.fanout;
 
-import org.jspecify.annotations.Nullable;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the queries of each scope into batches. An idle node starts a query at once; queries wait only while the node
@@ -62,8 +62,8 @@ final class Batcher {
                 }
             }
             if (burstGate != null) {
-burstGate.recordStart(queuedCount - queries.size(), taken.size());
-}
+                burstGate.recordStart(queuedCount - queries.size(), taken.size());
+            }
             if (taken.isEmpty()) {
                 if (inFlightCount == 0) {
                     queuesByScope.remove(scope, this);
@@ -85,8 +85,8 @@ burstGate.recordStart(queuedCount - queries.size(), taken.size());
 
         void releaseSlot(int queryCount) {
             if (burstGate != null) {
-burstGate.recordEnd(queryCount);
-}
+                burstGate.recordEnd(queryCount);
+            }
             inFlightCount--;
             if (inFlightCount == 0 || !queries.isEmpty()) {
                 pacer.requestFlush();
@@ -127,8 +127,8 @@ burstGate.recordEnd(queryCount);
         ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
         queue.queries.add(query);
         if (burstGate != null) {
-burstGate.recordArrival();
-}
+            burstGate.recordArrival();
+        }
         queue.pacer.requestFlush();
     }
 
