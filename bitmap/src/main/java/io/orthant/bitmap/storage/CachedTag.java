@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * thread waits for a lock: a reader that does not get it, or whose version is older, reads the layers instead.
  */
 final class CachedTag {
-    /** Their bitsets take half a slab. */
-    private static final int MAX_CHUNKS = 256;
+    /** Their bitsets fit a slab. */
+    private static final int MAX_CHUNKS = 1_000;
 
     // A directory entry is a long: the payload's offset in bytes, then its length and capacity in 16-bit units.
     private static final int LENGTH_SHIFT = 32;

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * a ring of slabs that are allocated on first use, reused by the CLOCK algorithm and never freed. Thread-safe.
  */
 public final class TagCache {
-    /** Two huge pages, which hold twice the largest tag. */
-    private static final int MAX_SLAB_BYTES = 4 << 20;
+    /** Four huge pages, which hold the largest tag. */
+    private static final int MAX_SLAB_BYTES = 8 << 20;
 
     private static final int MIN_SLAB_COUNT = 4;
 

@@ -3,7 +3,6 @@ package io.orthant.cli.command;
 import io.orthant.benchmarks.load.BulkBenchmark;
 import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.DatasetLoader;
-import io.orthant.benchmarks.result.RequestKind;
 import io.orthant.benchmarks.roofline.CountRoofline;
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
@@ -67,15 +66,13 @@ final class BenchLocalCommand implements Callable<Integer> {
                 return new BulkBenchmark(client, output).measureOperations() == 0 ? 0 : 1;
             }
             int exitCode = run.runBenchmark(client, client, group, dataset.profile.getCountsPerSecond(), output);
-            if (run.saturatedKind == RequestKind.COUNT) {
-                CountRoofline roofline = CountRoofline.measure(dataset.createDataset());
-                output.printf(
-                        Locale.ROOT,
-                        "roofline: %.0f per second; all cores read %.0f GB/s, and a count has %.0f MB of operands%n",
-                        roofline.getCountsPerSecond(),
-                        roofline.readBytesPerSecond() / 1e9,
-                        roofline.operandBytes() / 1e6);
-            }
+            CountRoofline roofline = CountRoofline.measure(dataset.createDataset());
+            output.printf(
+                    Locale.ROOT,
+                    "roofline: %.0f per second; all cores read %.0f GB/s, and a count has %.0f MB of operands%n",
+                    roofline.getCountsPerSecond(),
+                    roofline.readBytesPerSecond() / 1e9,
+                    roofline.operandBytes() / 1e6);
             return exitCode;
         }
     }

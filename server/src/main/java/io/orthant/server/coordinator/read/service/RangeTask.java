@@ -8,6 +8,7 @@ import io.orthant.server.replica.ReadView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * it, so that under load the counts of many frames share one pass over the range.
  */
 final class RangeTask implements Runnable {
+    /** The jobs of a task all end with it. In an overload, longer tasks would let all of them time out. */
+    private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private final WorkerLoad load;
     private final LocalReplica replica;
@@ -37,7 +40,7 @@ final class RangeTask implements Runnable {
     /** Adds a frame. The earlier frames move to its version, which is at least as fresh as theirs. */
     synchronized boolean tryJoin(FrameWork.Slot slot, ReadView newView, IdInterval newInterval) {
         if (view == null
-                || jobCount + slot.work().getJobCount() > Evaluator.MAX_SHARED_PLANS
+                || jobCount + slot.work().getJobCount() > getMaxJobCount()
                 || !newInterval.equals(interval)
                 || newView.appliedIndex() < view.appliedIndex()
                 || newView.descriptor().getGeneration() != view.descriptor().getGeneration()) {
@@ -75,7 +78,7 @@ final class RangeTask implements Runnable {
         }
         long elapsedNanos = load.getNanoTime() - startNanos;
         replica.recordEvaluation(elapsedNanos);
-        load.addBusyTime(elapsedNanos);
+        load.recordTask(elapsedNanos, plans.size());
     }
 
     synchronized int getJobCount() {
@@ -84,6 +87,10 @@ final class RangeTask implements Runnable {
 
     synchronized boolean isTaken() {
         return view == null;
+    }
+
+    private long getMaxJobCount() {
+        return Math.min(Evaluator.MAX_SHARED_PLANS, MAX_ESTIMATED_NANOS / load.getNanosPerPlan());
     }
 
     private synchronized ReadView takeView() {

@@ -13,10 +13,14 @@ final class WorkerLoad {
     /** A new process replays its log and compiles its code. It reports a load that falls to zero over this time. */
     private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+    /** Several large tasks, so that one preempted task does not shrink the next ones. */
+    private static final int PLAN_SAMPLE_COUNT = 1_024;
+
     private final EventLoop loop;
     private final long warmUpEndNanos;
     private final int workerCount;
     private final LongAdder busyNanos = new LongAdder();
+    private volatile long nanosPerPlan = 1;
     private long windowStartNanos;
     private int busyPermille;
 
@@ -38,6 +42,19 @@ final class WorkerLoad {
     /** Any thread may call it. */
     void addBusyTime(long nanos) {
         busyNanos.add(nanos);
+    }
+
+    /** Any thread may call it; a race loses a sample. */
+    void recordTask(long nanos, int planCount) {
+        addBusyTime(nanos);
+        long previousNanos = nanosPerPlan;
+        nanosPerPlan =
+                Math.max(1, (previousNanos * PLAN_SAMPLE_COUNT + nanos) / (PLAN_SAMPLE_COUNT + Math.max(1, planCount)));
+    }
+
+    /** Returns the moving average of the time of one plan on one range, which is positive. */
+    long getNanosPerPlan() {
+        return nanosPerPlan;
     }
 
     /** Only the event loop may call it. */
