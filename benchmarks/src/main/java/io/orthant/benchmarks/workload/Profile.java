@@ -10,8 +10,11 @@ public enum Profile {
     /** About 500 tags per user, with an eighth of the users of {@link #LOCAL}. */
     HEAVY(1L << 23, 60_000, 70, 1_000),
     MANY_TAGS(1L << 26, 600_000, 5, 1_000),
-    /** 4 billion IDs, with the density lowered until the pairs are about as many as in {@link #LOCAL}. */
-    MANY_USERS(4_000_000_000L, 60_000, 0.07, 100);
+    /**
+     * 4 billion IDs, with the density lowered until the pairs are about as many as in {@link #LOCAL}, and the rate until the
+     * operand bytes per second are.
+     */
+    MANY_USERS(4_000_000_000L, 60_000, 0.07, 70);
 
     private final long userCount;
     private final int tagCount;

@@ -11,7 +11,7 @@ final class AdmissionControl {
     /** Several bursts of 300, and a few MB of requests (I8). */
     private static final int MAX_LIMIT = 2_048;
 
-    /** The whole cluster admits at least this many queries, so 300 analysts with one query each are not refused. */
+    /** Unless they would time out, the cluster admits this many queries, so 300 analysts with one query each are not refused. */
     private static final int MIN_CLUSTER_LIMIT = 384;
 
     private static final int MIN_LIMIT = 6;
@@ -25,6 +25,9 @@ final class AdmissionControl {
     /** The mean latency in overload; it puts p99 near 250 ms. */
     private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(150);
 
+    /** Half of the default timeout. Nearer to that, most queries would time out after most of their work. */
+    private static final long MAX_LATENCY_NANOS = MILLISECONDS.toNanos(2_500);
+
     private int limit = MAX_LIMIT;
     private int activeCount;
     private long windowStartNanos;
@@ -32,6 +35,7 @@ final class AdmissionControl {
     private int sampleCount;
     private boolean hasRefused;
     private int slowWindowCount;
+    private boolean hasExceededMaxLatency;
 
     AdmissionControl(long now) {
         windowStartNanos = now;
@@ -62,11 +66,22 @@ final class AdmissionControl {
     private void endWindow(long now, int nodeCount) {
         long elapsedNanos = now - windowStartNanos;
         boolean isSlow = latencySumNanos > sampleCount * OVERLOAD_LATENCY_NANOS && elapsedNanos < 2 * WINDOW_NANOS;
-        slowWindowCount = isSlow ? slowWindowCount + 1 : 0;
+        // Slow queries end in batches, with windows in between in which none does.
+        boolean isUndecided = sampleCount == 0 && activeCount >= MIN_LIMIT;
+        if (!isUndecided) {
+            slowWindowCount = isSlow ? slowWindowCount + 1 : 0;
+        }
         boolean staysOverloaded = limit < MAX_LIMIT && hasRefused && elapsedNanos < 2 * WINDOW_NANOS;
-        if (staysOverloaded || slowWindowCount >= OVERLOAD_WINDOW_COUNT) {
-            int minimum = Math.max(MIN_LIMIT, MIN_CLUSTER_LIMIT / Math.max(1, nodeCount));
-            limit = Math.clamp(sampleCount * TARGET_LATENCY_NANOS / elapsedNanos, minimum, MAX_LIMIT - 1);
+        boolean isOverloaded = staysOverloaded || slowWindowCount >= OVERLOAD_WINDOW_COUNT;
+        hasExceededMaxLatency =
+                isOverloaded && (hasExceededMaxLatency || latencySumNanos > sampleCount * MAX_LATENCY_NANOS);
+        if (isOverloaded) {
+            long minimum = MIN_CLUSTER_LIMIT / Math.max(1, nodeCount);
+            if (hasExceededMaxLatency) {
+                minimum = Math.min(minimum, sampleCount * (MAX_LATENCY_NANOS / 2) / elapsedNanos);
+            }
+            limit = Math.clamp(
+                    Math.max(minimum, sampleCount * TARGET_LATENCY_NANOS / elapsedNanos), MIN_LIMIT, MAX_LIMIT - 1);
         } else {
             limit = MAX_LIMIT;
         }

@@ -14,6 +14,7 @@ class AdmissionControlTest {
 
     private final AdmissionControl admission = new AdmissionControl(0);
     private final ArrayDeque<Long> startTimes = new ArrayDeque<>();
+    private int serviceMillis = SERVICE_MILLIS;
     private long now;
     private int refusedCount;
     private int completedCount;
@@ -43,13 +44,30 @@ class AdmissionControlTest {
         assertThat(refusedCount).isZero();
     }
 
+    @Test
+    void refusesQueriesThatWouldTimeOutAndRecovers() {
+        serviceMillis = 150;
+        runLoad(20_000, 50);
+        completedCount = 0;
+        maxLatencyNanos = 0;
+        runLoad(6_000, 50);
+        assertThat(completedCount).isEqualTo(6_000 / serviceMillis);
+        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(2_500));
+
+        serviceMillis = SERVICE_MILLIS;
+        runLoad(2_000, 9);
+        refusedCount = 0;
+        IntStream.range(0, 300).forEach(_ -> submitQuery());
+        assertThat(refusedCount).isZero();
+    }
+
     private void runLoad(int durationMillis, int arrivalGapMillis) {
         for (int millis = 0; millis < durationMillis; millis++) {
             now += MILLISECONDS.toNanos(1);
             if (millis % arrivalGapMillis == 0) {
                 submitQuery();
             }
-            if (millis % SERVICE_MILLIS == 0 && !startTimes.isEmpty()) {
+            if (millis % serviceMillis == 0 && !startTimes.isEmpty()) {
                 long latencyNanos = now - startTimes.remove();
                 admission.release();
                 admission.recordLatency(latencyNanos);

@@ -117,12 +117,12 @@ final class RangeRead {
      * @param hasCandidate whether an evaluation awaits attestations; once a majority has attested, it has failed
      */
     @Nullable
-    String chooseEvaluator(boolean hasCandidate, boolean isInBurst, long now) {
+    String chooseEvaluator(boolean hasCandidate, long toleratedSilenceNanos, long now) {
         if (hasAwaited(evaluatorAttempts) || (hasCandidate && !hasMajorityAttested())) {
             return null;
         }
         String usual = isRetry() ? null : reader.balancer.chooseEvaluator(route, now);
-        if (usual != null && !shouldAvoid(usual, isInBurst)) {
+        if (usual != null && !shouldAvoid(usual, toleratedSilenceNanos)) {
             return usual;
         }
         String leader = route.leaderNodeId();
@@ -142,10 +142,9 @@ final class RangeRead {
         return best == null || isHedgeFutile(best.nodeId()) ? null : best.nodeId();
     }
 
-    /** A burst delays probes, and one node's share of it would take the other replicas longer than that delay. */
-    private boolean shouldAvoid(String nodeId, boolean isInBurst) {
+    private boolean shouldAvoid(String nodeId, long toleratedSilenceNanos) {
         return reader.detector.isSuspected(nodeId)
-                && (!isInBurst || reader.detector.isProbeOverdue(nodeId, ReplicaHedgeRule.MAX_SILENCE_NANOS));
+                && (toleratedSilenceNanos == 0 || reader.detector.isProbeOverdue(nodeId, toleratedSilenceNanos));
     }
 
     /** With two replicas left, both may have a backlog, and each would otherwise get the other's work on top. */

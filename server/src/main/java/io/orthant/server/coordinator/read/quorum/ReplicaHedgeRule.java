@@ -13,7 +13,10 @@ final class ReplicaHedgeRule implements HedgeRule {
     /** Under load, scheduling delays look like silence. */
     static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(20);
 
-    static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
+    private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(60);
+
+    /** In an overload, a node may be silent for the usual latency divided by this. */
+    private static final int OVERLOAD_SILENCE_DIVISOR = 4;
 
     /** A node that is suspected for its slow workers still attests at once. */
     private static final long ATTESTER_SILENCE_NANOS = MILLISECONDS.toNanos(5);
@@ -28,6 +31,15 @@ final class ReplicaHedgeRule implements HedgeRule {
         this.detector = detector;
     }
 
+    /**
+     * Returns how long a suspected node keeps its ranges; 0 except in a burst or an overload. Both delay probes, and the other
+     * replicas would take longer for the node's share than that delay.
+     */
+    static long getToleratedSilenceNanos(Batch batch, long typicalNanos) {
+        long overloadNanos = typicalNanos / OVERLOAD_SILENCE_DIVISOR;
+        return batch.isInBurst() || overloadNanos > MAX_SILENCE_NANOS ? Math.max(MAX_SILENCE_NANOS, overloadNanos) : 0;
+    }
+
     @Override
     public Decision decideHedge(Batch batch, HedgePolicy.Attempt attempt, Timing timing) {
         String nodeId = attempt.getNodeId();
@@ -35,9 +47,9 @@ final class ReplicaHedgeRule implements HedgeRule {
             detector.probeLateNode(nodeId, timing.ageNanos());
         }
         boolean isSuspected = detector.isSuspected(nodeId);
-        long silenceNanos = batch.isInBurst()
-                ? MAX_SILENCE_NANOS
-                : Math.clamp(2 * timing.typicalNanos(), MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+        long silenceNanos = Math.max(
+                getToleratedSilenceNanos(batch, timing.typicalNanos()),
+                Math.clamp(2 * timing.typicalNanos(), MIN_SILENCE_NANOS, MAX_SILENCE_NANOS));
         if (isSuspected && detector.isSilent(nodeId, attempt.isExpensive() ? silenceNanos : ATTESTER_SILENCE_NANOS)) {
             return Decision.HEDGE;
         }

@@ -116,6 +116,8 @@ final class Round {
         int pieceCount = 0;
         boolean isStalled = false;
         long now = reader.loop.getNanoTime();
+        long toleratedSilenceNanos =
+                ReplicaHedgeRule.getToleratedSilenceNanos(batch, reader.hedgePolicy.getTypicalNanos());
         for (IdInterval gap : tiling.getGaps()) {
             for (Route route : reader.view.getRoutes(gap)) {
                 pieceCount++;
@@ -128,7 +130,7 @@ final class Round {
                     unavailable.add(piece);
                 }
                 if (!read.isBackingOff()) {
-                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), batch.isInBurst(), now);
+                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), toleratedSilenceNanos, now);
                     assignments.add(new Assignment(read, piece, evaluator));
                 }
             }
