@@ -67,6 +67,7 @@ final class Workspace implements AutoCloseable {
 
     /** Opens cursors for the tags of {@code plan}. */
     IntersectionNode bind(Plan plan, RangeVersion version) {
+        cache.recordEvaluation(version);
         prefetchSink += cache.prefetch(version, plan.keys);
         return bindIntersection(plan.root, version);
     }

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +42,12 @@ public final class TagCache {
     private final long slabCount;
     private final int admissionReadCount;
     private final TagCacheIndex index;
+    private final RangeActivity activity = new RangeActivity();
     private final List<Slab> slabs = new ArrayList<>();
     private int slabIndex = -1;
     private long filledSlabCount;
     private int freeBytes;
+    private volatile boolean isHalfFull;
     private volatile boolean isFull;
 
     /** @param capacityBytes 0 disables the cache */
@@ -63,7 +66,7 @@ public final class TagCache {
     }
 
     /**
-     * Returns a cache of {@code orthant.tagCacheBytes} bytes. Without that system property it takes half as much as the
+     * Returns a cache of {@code orthant.tagCacheBytes} bytes. Without that system property it takes as much as the
      * heap and at least 512 MiB, but leaves five sixths of the remaining memory to the mapped files.
      */
     public static TagCache createDefault() {
@@ -73,7 +76,7 @@ public final class TagCache {
         String configuredBytes = System.getProperty("orthant.tagCacheBytes");
         return new TagCache(
                 configuredBytes == null
-                        ? Math.clamp((totalBytes - heapBytes) / 6, 0, Math.max(MIN_DEFAULT_BYTES, heapBytes / 2))
+                        ? Math.clamp((totalBytes - heapBytes) / 6, 0, Math.max(MIN_DEFAULT_BYTES, heapBytes))
                         : Long.parseLong(configuredBytes));
     }
 
@@ -84,6 +87,10 @@ public final class TagCache {
 
     public synchronized long getAllocatedBytes() {
         return (long) slabs.size() * slabBytes;
+    }
+
+    public void recordEvaluation(RangeVersion version) {
+        activity.recordEvaluation(version);
     }
 
     /** Overlaps the cache misses of opening cursors on {@code keys}. The result means nothing, but must be consumed. */
@@ -124,6 +131,9 @@ public final class TagCache {
     /** Counts a read of the uncached tag that {@code layers} is open on. Returns an acquired copy if it is admitted. */
     @Nullable
     CachedTag recordMiss(RangeVersion version, TagKey key, TagCursor layers) {
+        if (isHalfFull && !samplesMiss(version)) {
+            return null;
+        }
         int slot =
                 slabCount == 0 ? -1 : index.recordMiss(version, key, admissionReadCount * (isFull ? FULL_FACTOR : 1));
         CachedTag tag = slot < 0 ? null : CachedTag.create(this, slot, version, key, layers);
@@ -147,12 +157,22 @@ public final class TagCache {
         return tag;
     }
 
+    /**
+     * A node evaluates most of its replicas only for hedges. Their bitsets would displace the arrays of the ranges that it
+     * evaluates for every query, so few of their misses count.
+     */
+    private boolean samplesMiss(RangeVersion version) {
+        double weight = 2 * activity.getShare(version);
+        return ThreadLocalRandom.current().nextDouble() < weight * weight;
+    }
+
     /** Returns false, and skips the next slab until the next wrap, if half of it was read since the last wrap, or a tag in it is in use. */
     private boolean advanceSlab() {
         freeBytes = 0;
         if (slabs.size() < slabCount) {
             slabs.add(new Slab(HugePages.allocate(slabBytes), new ArrayList<>()));
         }
+        isHalfFull = 2L * slabs.size() > slabCount;
         isFull |= slabIndex + 1 == slabCount;
         slabIndex = (slabIndex + 1) % slabs.size();
         List<CachedTag> tags = slabs.get(slabIndex).tags();
