@@ -120,7 +120,47 @@ Alternating runs on Zen 3, which is near saturation even between bursts, **showe
 I attribute the slow updates of the first series to threads that stayed pinned. Since cc7dc83 a worker is not pinned while more than 15% of
 its tasks are late. That commit also has the log's second fsync.
 
-## What is left
+## Third round: large tasks
 
-The vCPUs are now all busy during a burst, and its length follows the host's load. A plan takes about 100 µs per range there, twice as long
-as on one thread of a quiet host. The update stream takes another seven cores; followers could delay applying it during a backlog.
+The method is that of the second round, with a burst every 1.5 s beside 900 counts/s, and eight bursts per row. The host was busier still.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Sharing a pass cost more than it saved | [shared-passes.md](shared-passes.md) | Tasks of up to 160 plans |
+| One late probe made coordinators avoid a node for the 30 ms in which a burst is sent | Two nodes evaluated 546 and 736 plans, and the others 3,500 to 5,900 | In a burst, only after 60 ms without an answer |
+| An event loop at niceness -10 starved the worker that was pinned to its vCPU | A task with 19 ms of CPU time took 119 ms | Niceness -3 on more than four CPUs, and no pinning on fewer |
+| The first large tasks had not waited 4 ms, so they were not pinned | Four workers of one node shared about one vCPU for 70 ms | A task of 16 plans or more is pinned |
+| `EvaluatorBalancer` moved 4% of the work to followers | 123 µs per plan instead of 113 | With four workers or more, it starts at 60% utilization |
+
+| Run | Setting | Median p99 | Range |
+|---|---|---|---|
+| 11 | Tasks of 12 plans | 259 | 176 to 393 |
+| 11 | Of 160 | 239 | 154 to 308 |
+| 11 | And suspected nodes keep their ranges | 155 | 141 to 282 |
+| 11 | And only leaders evaluate | 162 | 140 to 190 |
+| 11 | And checkpoints pause, and entry nodes hold updates | 161 | 138 to 215 |
+| 11 | The same with tasks of 12 plans | 165 | 156 to 275 |
+| 12 | Event loop at niceness -10, **-3** and 0 | 167, 148, 145 | |
+| 12 | Without pinning, at -10 and 0 | 188, 167 | |
+| 13 | **All changes** | 154 | 116 to 288 |
+
+Holding back the write path was the idea that the second round had left. It gained about 4% at best and would delay updates, so it was not kept. Neither were a
+log that pauses 30 ms with followers that apply late, seven workers per node, tasks of 100 plans, or unpinning a worker right after moving it.
+
+Without bursts, these did not lower the latency: pinning all workers or the event loops for good, short scheduler slices (`sched_setattr`), `SCHED_IDLE` for
+background work, and applying entries on workers. Generational Shenandoah on huge pages used as much CPU as ZGC.
+
+### Alternating runs
+
+On Zen 3 with TLS, three runs each of commits 83ff006 and f07a89d. The later changes of the tag cache are not included.
+
+| Counts/s | | Before | After |
+|---|---|---|---|
+| 300 | Burst p99 | 283, 393, 219 | 190, 213, 187 |
+| 600 | Burst p99 | 523, 565, 412 | 180, 172, 186 |
+| 600 | Update p99 | 205, 240, 207 | 69, 76, 73 |
+| 1,000 | Burst p99 | 389, 409, 467 | 274, 258, 179 |
+| 3,000 | Counts/s answered | 1,467, 1,367, 1,413 | 1,795, 1,741, 1,748 |
+| 3,000 | Update p99 | 130, 193, 138 | **229, 224, 280** |
+
+Updates are slower in an overload, probably because of the event loop's lower priority. The first run before and the last after had a contended host.

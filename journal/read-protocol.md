@@ -57,3 +57,19 @@ over a second of work on nine nodes. So the limit is 2,048 until the mean latenc
 it becomes 150 ms of the measured throughput, until a window passes without a refusal. `AdmissionControlTest` drives it
 with a model server at three times saturation. The benchmark's client keeps at most 300 counts in flight, which is
 below the lowest limit for the whole cluster (384), so it shows overload as queueing in the client instead.
+
+That floor failed with expensive counts. `many-users` has a capacity near 70 counts/s, so 300 counts in flight take nearly their timeout of 5 s.
+Almost all of them timed out after most of their work. Two rules now apply:
+
+- Once the mean latency has passed 2.5 s, the floor falls to 1.25 s of the measured throughput.
+- A node is hedged or avoided for its silence only after a quarter of the usual latency. Its busy event loop had looked like a failure.
+
+| Code | Offered counts/s, seconds | Answered counts/s |
+|---|---|---|
+| Tasks of up to 160 plans, whatever they cost | 50, 25 | 13 |
+| Tasks of up to 40 ms, and [wider cached tags](tag-cache.md#wide-ranges) | 50, 20 | 48 |
+| The same | 100, 15 | 2 |
+| With both rules | 120, 30 | 41 |
+
+One run each, and the two rules were not measured by themselves. The last row is still far below the capacity. A fifth of that run's evaluations were on
+followers, whose tags are not cached.

@@ -104,3 +104,30 @@ On a restarted cluster, the cache then served 94 to 98% of the reads of the 320 
 I suspected the bitsets of ranges that a node evaluates only when it is hedged. With such ranges added to the experiment, neither eviction by
 benefit per byte with admission by size (0.99) nor an unlimited cache (1.00) was faster. Admitting small tags at the fourth read to a full
 cache cost 27%.
+
+## Ranges that a node rarely evaluates
+
+With [shared passes](shared-passes.md), an uncached array costs more relative to a cached one, and the cluster showed what the experiment above had
+not. Followers make about 5% of the evaluations. That admits their bitsets, 41 MB for each of 15 ranges. They are seldom read again, so their slabs
+are evicted, with the arrays of the leaders' ranges that lie in between.
+
+`RangeActivity` now estimates each range's share of the evaluations. In a cache that is half full, a miss counts with the square of twice that share
+as its probability. The cache needs no notion of leaders, and adapts within seconds when a follower takes over.
+
+`local` near saturation, 80 s after a restart, with the two capacities on alternating nodes. The policies ran one after the other, at 1,700 and 1,500
+counts/s. The last column is the share of evaluation time in merging layers, and in passes that could not be deferred.
+
+| Policy | Capacity, GB | Misses of ranks 321 to 3,000, two nodes | Layers, four or five nodes |
+|---|---|---|---|
+| All ranges alike | 1.07 | 40%, 42% | 25 to 30% |
+| All ranges alike | 2.6 | 5%, 4% | 5 to 7% |
+| By activity | 1.07 | 17%, 17% | 18 to 27% |
+| **By activity** | **2.1** | 13%, 16% | 8 to 11% |
+
+The capacity matters more than the policy, so its default is now the heap's size instead of half. The policy remains for machines whose memory
+limits the capacity. The old policy was not run at 2.1 GB.
+
+## Wide ranges
+
+A range of `many-users` has about 430 chunks, and no tag of more than 256 was cached. Over half of the evaluation time went to merging layers.
+The limit is now 1,000 chunks, in slabs of 8 MiB. Merging fell to under a quarter; a count then took 240 ms of CPU.

@@ -14,6 +14,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,42 @@ class TagCacheTest {
                 .contains(dense)
                 .extracting(tag -> tag.key.toString())
                 .doesNotContain("t10");
+    }
+
+    @Test
+    void admitsFewTagsOfARarelyEvaluatedRangeUntilItIsEvaluatedOften() {
+        Evaluator evaluator = new Evaluator(new TagCache(8 * CAPACITY_BYTES, 1));
+        RangeStore rareStore = Stores.createStore();
+        int tagCount = 300;
+        for (int index = 0; index < tagCount; index++) {
+            Stores.apply(store, Kind.ADD, "t" + index, 1);
+            Stores.apply(rareStore, Kind.ADD, "t" + index, 1);
+        }
+        ObjIntConsumer<RangeStore> countTags = (target, readCount) -> IntStream.range(0, readCount)
+                .forEach(read -> assertThat(count(evaluator, target.getVersion(), "t" + read % tagCount))
+                        .isOne());
+
+        countTags.accept(store, RangeActivity.HALF_LIFE_EVALUATIONS / 2);
+        countTags.accept(rareStore, 50);
+        assertThat(store.getVersion().cachedTags).hasSizeGreaterThan(tagCount * 3 / 4);
+        assertThat(rareStore.getVersion().cachedTags).hasSizeLessThan(5);
+
+        countTags.accept(rareStore, RangeActivity.HALF_LIFE_EVALUATIONS);
+        assertThat(rareStore.getVersion().cachedTags).hasSizeGreaterThan(50);
+    }
+
+    @Test
+    void cachesATagOfManyChunks() {
+        Evaluator evaluator = new Evaluator(new TagCache(32 << 20, 1));
+        long[] userIds =
+                LongStream.iterate(0, id -> id < 1_000L << 16, id -> id + 32).toArray();
+        Stores.apply(store, Kind.ADD, "a", userIds);
+        assertThat(count(evaluator, store.getVersion(), "a")).isEqualTo(userIds.length);
+
+        Stores.apply(store, Kind.REMOVE, "a", userIds[userIds.length - 1]);
+
+        assertThat(count(evaluator, store.getVersion(), "a")).isEqualTo(userIds.length - 1);
+        assertThat(store.getVersion().cachedTags).hasSize(1);
     }
 
     /** The tags together exceed the capacity, so that evictions run beside the reads and the updates in place. */
