@@ -79,7 +79,7 @@ public final class PeerBenchmark implements Callable<Integer> {
 
     @Option(
             names = "--cache-mib",
-            description = "Tag cache per range. The default is that of a node with a 3.5 GiB heap and 22 replicas.")
+            description = "Tag cache per range. The default is that of a node with a 1.75 GiB heap and 22 replicas.")
     int cacheMibPerRange = 80;
 
     @Option(names = "--cache-warm-up-queries", description = "Run first, and different from the timed queries.")

@@ -50,6 +50,8 @@ final class Workspace implements AutoCloseable {
     private final Scratch windowBlocks = new Scratch();
     private final List<TagCursor> cursors = new ArrayList<>();
     private int usedCursorCount;
+    /** Counts a shared cursor once per use, since each takes room in the table. */
+    private int boundTagCount;
     /** Null unless several plans are bound. */
     private @Nullable Map<TagKey, TagCursor> sharedCursors;
 
@@ -118,6 +120,7 @@ final class Workspace implements AutoCloseable {
             cursors.get(index).close();
         }
         usedCursorCount = 0;
+        boundTagCount = 0;
         if (cursors.size() > MAX_POOLED_CURSORS) {
             cursors.subList(MAX_POOLED_CURSORS, cursors.size()).clear();
         }
@@ -150,7 +153,7 @@ final class Workspace implements AutoCloseable {
             switch (term) {
                 case Term.Tag tag -> tags.add(bindTag(tag.key(), version));
                 case Term.Pattern(String prefix) -> {
-                    int freeCount = Math.max(0, MAX_CURSORS - usedCursorCount);
+                    int freeCount = Math.max(0, MAX_CURSORS - boundTagCount);
                     List<TagKey> keys = version.streamTags(prefix, null)
                             .limit(freeCount + 1L)
                             .toList();
@@ -171,6 +174,7 @@ final class Workspace implements AutoCloseable {
     }
 
     private TagCursor bindTag(TagKey key, RangeVersion version) {
+        boundTagCount++;
         TagCursor cursor = sharedCursors == null ? null : sharedCursors.get(key);
         if (cursor == null) {
             cursor = acquireCursor();

@@ -37,10 +37,6 @@ public final class FusedPass {
         isLastNegated = isNegated;
     }
 
-    public boolean isFull() {
-        return count == MAX_OPERANDS;
-    }
-
     /**
      * Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass.
      *

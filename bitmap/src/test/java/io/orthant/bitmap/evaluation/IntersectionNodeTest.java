@@ -10,6 +10,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.Stores;
 import io.orthant.bitmap.storage.TagCache;
+import io.orthant.bitmap.storage.TagCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -105,6 +106,25 @@ class IntersectionNodeTest {
         long[] counts = new Evaluator(new TagCache(cacheMebibytes << 20)).countAll(plans, store.getVersion(), interval);
 
         assertThat(counts).isEqualTo(expectedCounts);
+    }
+
+    @Test
+    void boundsTheTableOfARepeatedPatternInASharedPass() {
+        int tagCount = 3_000;
+        for (int index = 0; index < tagCount; index++) {
+            addTag(IntStream.of(index));
+        }
+        StringJoiner expression = new StringJoiner(" OR ");
+        IntStream.range(0, 50).forEach(index -> expression.add("(ANY(t*) AND t" + index + ")"));
+        Plan plan = compilePlan(expression);
+
+        try (Workspace workspace = new Workspace(new TagCache(0))) {
+            workspace.shareCursors();
+            workspace.bind(plan, store.getVersion());
+            assertThat(workspace.allocateTable(0)).isLessThan(2 * Workspace.MAX_CURSORS * TagCursor.WINDOW_CHUNKS);
+        }
+        assertThat(evaluator.countOverlaps(List.of(plan, plan), store.getVersion(), IdInterval.ALL)[0])
+                .containsOnly(50);
     }
 
     private void storeTagsOfMixedEncodings() throws IOException {

@@ -62,7 +62,7 @@ class RandomHistoryTest {
     void matchesReferenceModel(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
         evaluator = new Evaluator(pick(CACHES));
-        // Only tags within a few hundred chunks are cached.
+        // Only tags within 1,000 chunks are cached.
         isCompact = random.nextBoolean();
         chunks = random.ints(1 + random.nextInt(4), 0, isCompact ? 5 : CHUNKS.length)
                 .mapToLong(index -> CHUNKS[index])

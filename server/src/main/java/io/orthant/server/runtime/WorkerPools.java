@@ -42,7 +42,8 @@ public final class WorkerPools implements Workers, AutoCloseable {
         pinning = new WorkerPinning(
                 parallelism,
                 Integer.getInteger("orthant.localNodeIndex", 0),
-                Integer.getInteger("orthant.localNodeCount", 1));
+                Integer.getInteger("orthant.localNodeCount", 1),
+                System::nanoTime);
         for (Priority priority : Priority.values()) {
             ThreadPoolExecutor pool = startPool(priority);
             pools.put(priority, pool);

@@ -1,13 +1,13 @@
 package io.orthant.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -17,10 +17,7 @@ class WorkerPinningTest {
     private final BitSet allowedCpus = CpuAffinity.getCpus();
     private final int cpuCount = allowedCpus.cardinality();
 
-    @BeforeEach
-    void requireManyCpus() {
-        assumeThat(CpuAffinity.hasManyCpus()).isTrue();
-    }
+    private long nowNanos;
 
     @AfterEach
     void restoreAffinity() {
@@ -29,20 +26,42 @@ class WorkerPinningTest {
 
     @Test
     void pinsAWorkerOnlyDuringTheTask() {
-        assertThat(getCpusDuringTask(new WorkerPinning(cpuCount, 0, 1)).cardinality())
+        assertThat(getCpusDuringTask(createPinning(cpuCount, 0, 1)).cardinality())
                 .isOne();
         assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
     }
 
     @Test
-    void stopsPinningAWorkerUnderALastingBacklog() {
-        WorkerPinning pinning = new WorkerPinning(cpuCount, 0, 1);
+    void unpinsAWorkerWhoseTaskThrows() {
+        WorkerPinning pinning = createPinning(cpuCount, 0, 1);
 
-        pinning.runPinned(() -> new CompletableFuture<>()
-                .completeOnTimeout("done", 2 * WorkerPinning.MAX_CREDIT_NANOS, TimeUnit.NANOSECONDS)
-                .join());
+        assertThatIllegalStateException()
+                .isThrownBy(() -> pinning.runPinned(() -> {
+                    throw new IllegalStateException();
+                }));
 
-        assertThat(getCpusDuringTask(pinning)).isEqualTo(allowedCpus);
+        assertThat(CpuAffinity.getCpus()).isEqualTo(allowedCpus);
+    }
+
+    @Test
+    void pinsAWholeBurstButOnlyAFifthOfALastingBacklog() {
+        WorkerPinning pinning = createPinning(cpuCount, 0, 1);
+
+        assertThat(countPinnedTasks(pinning, 30)).isEqualTo(30);
+        assertThat(countPinnedTasks(pinning, 1_000)).isBetween(190, 210);
+        nowNanos += TimeUnit.SECONDS.toNanos(60);
+        assertThat(countPinnedTasks(pinning, 30)).isEqualTo(30);
+        assertThat(countPinnedTasks(pinning, 100)).isLessThan(25);
+    }
+
+    @Test
+    void pinsNoWorkerOnFourCpusOrFewer() {
+        BitSet fewCpus = new BitSet();
+        allowedCpus.stream().limit(4).forEach(fewCpus::set);
+        CpuAffinity.setCpus(fewCpus);
+
+        assertThat(getCpusDuringTask(new WorkerPinning(4, 0, 1, () -> nowNanos)))
+                .isEqualTo(fewCpus);
     }
 
     @Test
@@ -50,7 +69,7 @@ class WorkerPinningTest {
         int workerCount = Math.ceilDiv(cpuCount, 3);
         BitSet usedCpus = new BitSet();
         for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
-            WorkerPinning pinning = new WorkerPinning(workerCount, nodeIndex, 3);
+            WorkerPinning pinning = createPinning(workerCount, nodeIndex, 3);
             for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
                 BitSet cpus = pinNewThread(pinning);
                 assertThat(cpus.cardinality()).isOne();
@@ -63,7 +82,24 @@ class WorkerPinningTest {
 
     @Test
     void pinsNoWorkerIfTheNodeUsesOnlySomeCpus() {
-        assertThat(pinNewThread(new WorkerPinning(cpuCount - 1, 0, 1))).isEqualTo(allowedCpus);
+        assertThat(pinNewThread(createPinning(cpuCount - 1, 0, 1))).isEqualTo(allowedCpus);
+    }
+
+    private WorkerPinning createPinning(int workerCount, int nodeIndex, int nodeCount) {
+        assumeThat(cpuCount).isGreaterThan(4);
+        return new WorkerPinning(workerCount, nodeIndex, nodeCount, () -> nowNanos);
+    }
+
+    /** Runs tasks of 10 ms without a pause. */
+    private int countPinnedTasks(WorkerPinning pinning, int taskCount) {
+        int[] pinnedCount = {0};
+        for (int index = 0; index < taskCount; index++) {
+            pinning.runPinned(() -> {
+                pinnedCount[0] += CpuAffinity.getCpus().cardinality() == 1 ? 1 : 0;
+                nowNanos += TimeUnit.MILLISECONDS.toNanos(10);
+            });
+        }
+        return pinnedCount[0];
     }
 
     private static BitSet pinNewThread(WorkerPinning pinning) {

@@ -73,8 +73,11 @@ final class AdmissionControl {
         }
         boolean staysOverloaded = limit < MAX_LIMIT && hasRefused && elapsedNanos < 2 * WINDOW_NANOS;
         boolean isOverloaded = staysOverloaded || slowWindowCount >= OVERLOAD_WINDOW_COUNT;
-        hasExceededMaxLatency =
-                isOverloaded && (hasExceededMaxLatency || latencySumNanos > sampleCount * MAX_LATENCY_NANOS);
+        // Queries on an unavailable range also cause refusals, which must not keep the floor low for the others (P4).
+        boolean hasRecovered = sampleCount > 0 && !isSlow;
+        hasExceededMaxLatency = isOverloaded
+                && !hasRecovered
+                && (hasExceededMaxLatency || latencySumNanos > sampleCount * MAX_LATENCY_NANOS);
         if (isOverloaded) {
             long minimum = MIN_CLUSTER_LIMIT / Math.max(1, nodeCount);
             if (hasExceededMaxLatency) {

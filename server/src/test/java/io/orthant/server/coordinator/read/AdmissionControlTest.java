@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,34 @@ class AdmissionControlTest {
         refusedCount = 0;
         IntStream.range(0, 300).forEach(_ -> submitQuery());
         assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void admitsQueriesOnOtherRangesDuringAnOutageAfterAnOverload() {
+        serviceMillis = 150;
+        runLoad(20_000, 50);
+        startTimes.forEach(_ -> admission.release());
+        startTimes.clear();
+
+        // Nine queries in ten fail after 400 ms, which records no latency.
+        SplittableRandom random = new SplittableRandom(1);
+        for (int step = 0; step < 2_000; step++) {
+            now += MILLISECONDS.toNanos(20);
+            while (!startTimes.isEmpty() && now - startTimes.getFirst() >= MILLISECONDS.toNanos(400)) {
+                startTimes.remove();
+                admission.release();
+            }
+            if (random.nextInt(10) > 0) {
+                submitQuery();
+            } else if (admission.tryAdmit(now, CLUSTER_SIZE)) {
+                admission.release();
+                admission.recordLatency(MILLISECONDS.toNanos(SERVICE_MILLIS));
+            } else {
+                assertThat(step)
+                        .as("step of a refused query on an available range")
+                        .isLessThan(250);
+            }
+        }
     }
 
     private void runLoad(int durationMillis, int arrivalGapMillis) {

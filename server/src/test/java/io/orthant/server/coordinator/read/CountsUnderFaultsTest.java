@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,14 +106,29 @@ class CountsUnderFaultsTest {
         simulation.runFor(Duration.ofSeconds(1));
         injectFault(fault, cluster.nodes.getFirst());
         for (int burst = 0; burst < 3; burst++) {
-            long startNanos = simulation.getNanoTime();
-            Stream.generate(() -> cluster.nodes.getLast().queries().count("a", ReadCluster.EVERYWHERE))
-                    .limit(100)
-                    .toList()
-                    .forEach(response ->
-                            assertThat(simulation.awaitResult(response).count()).isEqualTo(sentCount));
-            assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos)).isLessThan(Duration.ofMillis(150));
+            assertThat(measureBurst()).isLessThan(Duration.ofMillis(150));
         }
+    }
+
+    @Test
+    void burstAvoidsANodeWhoseWorkersAreKnownToBeSlow() {
+        startCluster(4, FanOut.DEFAULT);
+        entryNodes = List.of(cluster.nodes.getLast());
+        injectFault(Fault.SLOW_WORKERS, cluster.nodes.getFirst());
+        runLoad(Duration.ofMillis(2_500), () -> true);
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(measureBurst()).isLessThan(Duration.ofMillis(50));
+    }
+
+    private Duration measureBurst() {
+        long startNanos = simulation.getNanoTime();
+        Stream.generate(() -> cluster.nodes.getLast().queries().count("a", ReadCluster.EVERYWHERE))
+                .limit(100)
+                .toList()
+                .forEach(response ->
+                        assertThat(simulation.awaitResult(response).count()).isEqualTo(sentCount));
+        return Duration.ofNanos(simulation.getNanoTime() - startNanos);
     }
 
     private void checkFault(Fault fault, TestNode faultyNode) {

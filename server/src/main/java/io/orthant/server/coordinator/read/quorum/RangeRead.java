@@ -144,7 +144,9 @@ final class RangeRead {
 
     private boolean shouldAvoid(String nodeId, long toleratedSilenceNanos) {
         return reader.detector.isSuspected(nodeId)
-                && (toleratedSilenceNanos == 0 || reader.detector.isProbeOverdue(nodeId, toleratedSilenceNanos));
+                && (toleratedSilenceNanos == 0
+                        || reader.detector.isPersistentlySlow(nodeId)
+                        || reader.detector.isProbeOverdue(nodeId, toleratedSilenceNanos));
     }
 
     /** With two replicas left, both may have a backlog, and each would otherwise get the other's work on top. */

@@ -40,6 +40,8 @@ public final class FailureDetector {
 
     private static final long MAX_PENALTY_NANOS = MILLISECONDS.toNanos(6_400);
 
+    private static final long RECURRENCE_NANOS = 3 * MIN_PENALTY_NANOS;
+
     private static final int RECOVERY_PROBE_COUNT = 2;
     private static final long NEVER = Long.MIN_VALUE;
 
@@ -172,11 +174,19 @@ public final class FailureDetector {
         long now = loop.getNanoTime();
         long sincePenaltyNanos = now - peer.penaltyEndNanos;
         if (sincePenaltyNanos >= 0) {
-            boolean hasRecurred = sincePenaltyNanos < 3 * MIN_PENALTY_NANOS;
+            boolean hasRecurred = sincePenaltyNanos < RECURRENCE_NANOS;
             peer.penaltyNanos =
                     Math.clamp(hasRecurred ? 2 * peer.penaltyNanos : 0, MIN_PENALTY_NANOS, MAX_PENALTY_NANOS);
             peer.penaltyEndNanos = now + peer.penaltyNanos;
         }
+    }
+
+    /** Returns whether the node has recently lost hedges in a row, which a scheduling delay does not explain. */
+    public boolean isPersistentlySlow(String nodeId) {
+        Peer peer = peers.get(nodeId);
+        return peer != null
+                && peer.penaltyNanos > MIN_PENALTY_NANOS
+                && loop.getNanoTime() - peer.penaltyEndNanos < RECURRENCE_NANOS;
     }
 
     void recordDisconnect(String nodeId) {
