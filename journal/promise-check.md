@@ -117,6 +117,42 @@ The model of the [third review](code-review.md#third-review) made the runs of 75
 | Retries | 262 | 144 |
 | API statements | 201 | 211 |
 
+### Three zones and delegates
+
+A model that wrote none of the product made these runs, each once, with an unchanged checker. Simulator seeds 110,001 to 130,000 pass at cb5b92e.
+
+| Commit | Where | Seconds | Faults | Checks | Violations |
+|---|---|---|---|---|---|
+| cb5b92e | local | 300 | 29, each kind at least twice; then the staged races | 24,048 | 0 |
+| cb5b92e | 30 two-core VMs in three zones, 1 GiB heaps | 300 | 2 power losses of all nodes, 1 of a zone, 3 of one node; 2 pauses of a node, 1 of a zone; a zone partition, a one-way cut of a zone, 4 staged partitions; then a lost majority | 30,403 | 0 |
+
+The cluster on VMs was first split into 32 ranges, since only a count over more than 12 uses delegates. A staged partition cut one zone off from
+13 or 17 of the other 20 nodes for 6 s, and then from all for 3 s. In the 107 s around those partitions, JFR's method timing counted 1,023
+delegated rounds and 218 stall notices.
+
+The checker does not aim at three other changes of that commit: it causes no overload, its bursts have 32 queries while a shared pass takes up
+to 160, and its dense tags span 128 chunks while the tag cache takes up to 1,000.
+
+The checker accepts 503 and 504 during a partition. Its history showed that in four of the five two-way cuts, queries through the two other zones
+kept failing for a few ranges. The likely cause is the checker's own moves, which ignore zones; it does not record the placement. A throwaway
+probe on a fresh cluster of the same size tested that. It had 48 ranges, each with one replica per zone before each cut, and sent counts over all ranges and
+single updates through every node, with the default timeout. All 24,806 answered counts were right. **No request that entered outside the cut zone during a cut failed:**
+
+| Zone cut off from | Seconds | Counts | Count p99, maximum in ms | Updates | Update p99, maximum in ms |
+|---|---|---|---|---|---|
+| 13 of 20 nodes | 12 | 1,920 | 38, 188 | 1,525 | 1,264, 1,380 |
+| 13 of 20 nodes | 8 | 1,118 | 350, 581 | 817 | 1,368, 4,435 |
+| 17 of 20 nodes | 12 | 1,892 | 100, 1,320 | 1,308 | 1,338, 1,381 |
+| All 20 nodes | 8 | 1,306 | 87, 141 | 1,289 | 649, 1,001 |
+
+The times include a Python client and a tunnelled network, and the VMs' speeds vary. Three observations remain, none of which breaks a promise:
+
+- `/v1/admin/move` puts a second replica of a range into one zone without a warning. After the probe it returned 200 for such a move, and the
+  placement was the same 6 s later. The loss of that zone then stops the range.
+- In one staged partition of the checker's run, writes to three or four ranges with `timeout_ms=300` failed repeatedly for 5 s while counts succeeded.
+  This and the update of 4.4 s would fit a leader in the cut zone that keeps its majority through a node that it still reaches. That was not verified.
+- The cause of the count of 1.3 s was not investigated.
+
 ## Does the checker find bugs?
 
 Eight patches of `testkit/planted-bugs` ran for 60 s each, with the faults that suit them.
