@@ -28,6 +28,11 @@ final class RangeActivity {
         return (evaluationCounts[locateSlot(version)] + 1.0) / (maxCount + 1);
     }
 
+    /** Changes with each evaluation, so it can seed a random choice without shared state or real randomness. */
+    int getCountSinceHalving() {
+        return countSinceHalving;
+    }
+
     private static int locateSlot(RangeVersion version) {
         return System.identityHashCode(version.cachedTags) & (SLOT_COUNT - 1);
     }

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +131,7 @@ public final class TagCache {
     /** Counts a read of the uncached tag that {@code layers} is open on. Returns an acquired copy if it is admitted. */
     @Nullable
     CachedTag recordMiss(RangeVersion version, TagKey key, TagCursor layers) {
-        if (isHalfFull && !samplesMiss(version)) {
+        if (isHalfFull && !samplesMiss(version, key)) {
             return null;
         }
         int slot =
@@ -161,9 +161,9 @@ public final class TagCache {
      * A node evaluates most of its replicas only for hedges. Their bitsets would displace the arrays of the ranges that it
      * evaluates for every query, so few of their misses count.
      */
-    private boolean samplesMiss(RangeVersion version) {
+    private boolean samplesMiss(RangeVersion version, TagKey key) {
         double weight = 2 * activity.getShare(version);
-        return ThreadLocalRandom.current().nextDouble() < weight * weight;
+        return new SplittableRandom((long) key.hash + activity.getCountSinceHalving()).nextDouble() < weight * weight;
     }
 
     /** Returns false, and skips the next slab until the next wrap, if half of it was read since the last wrap, or a tag in it is in use. */
