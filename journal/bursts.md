@@ -164,3 +164,23 @@ On Zen 3 with TLS, three runs each of commits 83ff006 and f07a89d. The later cha
 | 3,000 | Update p99 | 130, 193, 138 | **229, 224, 280** |
 
 Updates are slower in an overload, probably because of the event loop's lower priority. The first run before and the last after had a contended host.
+
+### Whole runs on Zen 5
+
+With TLS, six bursts each, in this order. The C loop ran at 1.3 to 1.4 values per ns after each, so the host was never quiet. None met the goal.
+
+| Code | Warm-up, s | p50 of other counts | Burst p50 | Burst p99 |
+|---|---|---|---|---|
+| 83ff006, before this round | 45 | 37 | 172 | 433 |
+| f07a89d; just afterwards, the host took 10% of the CPU time | 45 | 77 | 205 | 311 |
+| And tasks of at most 40 ms | 45 | 13 | 138 | 264 |
+| d5467ee, with the larger tag cache | 60 | 14 | 140 | 234 |
+| d14b1ab | 60 | 12 | 120 | 180 |
+
+A review found that a burst also went to a node whose workers were known to be slow: 154 to 208 ms in the simulator, instead of 7 to 12. A node that loses
+hedges in a row is now avoided in bursts too.
+
+## What is left
+
+On the busy host, a burst and the 70 other counts that the gate lets through take 3.0 CPU-seconds. Evaluation gets 25.5 vCPUs, which makes 118 ms. The slowest
+node ends about 25 ms after the mean, because it has eight ranges instead of seven, or slower vCPUs. It cannot use the vCPUs of the nodes that have finished.

@@ -73,3 +73,6 @@ Almost all of them timed out after most of their work. Two rules now apply:
 
 One run each, and the two rules were not measured by themselves. The last row is still far below the capacity. A fifth of that run's evaluations were on
 followers, whose tags are not cached.
+
+The first version of the floor broke P4, as a review showed. Queries on an unavailable range hold their slots for 400 ms, so their refusals kept the floor low, and 66 to
+92% of the queries on other ranges were refused. One window of fast queries now restores it.
