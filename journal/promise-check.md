@@ -126,6 +126,8 @@ A model that wrote none of the product made these runs, each once, with an uncha
 | cb5b92e | local | 300 | 29, each kind at least twice; then the staged races | 24,048 | 0 |
 | cb5b92e | 30 two-core VMs in three zones, 1 GiB heaps | 300 | 2 power losses of all nodes, 1 of a zone, 3 of one node; 2 pauses of a node, 1 of a zone; a zone partition, a one-way cut of a zone, 4 staged partitions; then a lost majority | 30,403 | 0 |
 
+Commit d14b1ab then changed only the tag cache's source of randomness. Its author repeated the local run: 27 faults, 24,824 checks and no violation.
+
 The cluster on VMs was first split into 32 ranges, since only a count over more than 12 uses delegates. A staged partition cut one zone off from
 13 or 17 of the other 20 nodes for 6 s, and then from all for 3 s. In the 107 s around those partitions, JFR's method timing counted 1,023
 delegated rounds and 218 stall notices.
