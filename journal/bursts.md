@@ -165,6 +165,9 @@ On Zen 3 with TLS, three runs each of commits 83ff006 and f07a89d. The later cha
 
 Updates are slower in an overload, probably because of the event loop's lower priority. The first run before and the last after had a contended host.
 
+Without bursts, at 800 counts/s, commits 83ff006 and d14b1ab had a count p50 of 14, 14 and 13 against 17, 14 and 12 ms. Their p99 was 91, 84 and 60 against
+60, 56 and 54. The host contended more with the older commit's runs, so this shows no more than that the steady state did not get worse.
+
 ### Whole runs on Zen 5
 
 With TLS, six bursts each, in this order. The C loop ran at 1.3 to 1.4 values per ns after each, so the host was never quiet. None met the goal.
