@@ -39,10 +39,7 @@ class AdmissionControlTest {
         assertThat(completedCount).isEqualTo(3_000 / SERVICE_MILLIS);
         assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(250));
 
-        runLoad(2_000, 9);
-        refusedCount = 0;
-        IntStream.range(0, 300).forEach(_ -> submitQuery());
-        assertThat(refusedCount).isZero();
+        assertBurstIsAdmittedAfterLightLoad();
     }
 
     @Test
@@ -56,10 +53,7 @@ class AdmissionControlTest {
         assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(2_500));
 
         serviceMillis = SERVICE_MILLIS;
-        runLoad(2_000, 9);
-        refusedCount = 0;
-        IntStream.range(0, 300).forEach(_ -> submitQuery());
-        assertThat(refusedCount).isZero();
+        assertBurstIsAdmittedAfterLightLoad();
     }
 
     @Test
@@ -88,6 +82,13 @@ class AdmissionControlTest {
                         .isLessThan(250);
             }
         }
+    }
+
+    private void assertBurstIsAdmittedAfterLightLoad() {
+        runLoad(2_000, 9);
+        refusedCount = 0;
+        IntStream.range(0, 300).forEach(_ -> submitQuery());
+        assertThat(refusedCount).isZero();
     }
 
     private void runLoad(int durationMillis, int arrivalGapMillis) {

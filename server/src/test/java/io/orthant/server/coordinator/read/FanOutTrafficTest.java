@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -99,15 +98,7 @@ class FanOutTrafficTest {
     private static ReadCluster createLoadedCluster() {
         ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, FanOut.DEFAULT, true, 0);
         Simulation simulation = cluster.simulation;
-        simulation.awaitResult(cluster.nodes
-                .getFirst()
-                .admin()
-                .prepareImport(new IdInterval(0, RANGE_COUNT * RANGE_SIZE - 1), RANGE_COUNT * (100L << 20)));
-        cluster.addUsers(
-                "a",
-                LongStream.range(0, RANGE_COUNT)
-                        .map(index -> index * RANGE_SIZE)
-                        .toArray());
+        cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 100L << 20);
         simulation.runFor(Duration.ofSeconds(5));
         return cluster;
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Simulated nodes with real replicas and placement. By default, ranges change only when a test says so. */
@@ -94,6 +95,16 @@ final class ReadCluster {
         }
         simulation.runFor(Duration.ofSeconds(3));
         return this;
+    }
+
+    /** Cuts ranges as for an import of {@code bytesPerRange} each, and adds the first ID of each to {@code tag}. */
+    void loadOneUserPerRange(String tag, int rangeCount, long rangeSize, long bytesPerRange) {
+        simulation.awaitResult(nodes.getFirst()
+                .admin()
+                .prepareImport(new IdInterval(0, rangeCount * rangeSize - 1), rangeCount * bytesPerRange));
+        addUsers(
+                tag,
+                LongStream.range(0, rangeCount).map(index -> index * rangeSize).toArray());
     }
 
     List<RangeInfo> listRanges() {

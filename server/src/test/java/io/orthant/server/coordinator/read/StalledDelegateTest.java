@@ -2,7 +2,6 @@ package io.orthant.server.coordinator.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.fanout.FanOut;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,15 +31,7 @@ class StalledDelegateTest {
 
     @BeforeEach
     void loadRanges() {
-        simulation.awaitResult(cluster.nodes
-                .getFirst()
-                .admin()
-                .prepareImport(new IdInterval(0, RANGE_COUNT * RANGE_SIZE - 1), RANGE_COUNT * (50L << 20)));
-        cluster.addUsers(
-                "a",
-                LongStream.range(0, RANGE_COUNT)
-                        .map(index -> index * RANGE_SIZE)
-                        .toArray());
+        cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 50L << 20);
         simulation.runFor(Duration.ofSeconds(15));
         simulation.getNetwork().setObserver((_, _, _, message, _) -> {
             if (message instanceof Message.Reply reply && reply.isStallNotice()) {
