@@ -2,7 +2,6 @@ package io.orthant.server.coordinator.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -44,11 +43,7 @@ class ZoneLossTest {
     @ParameterizedTest
     @ValueSource(strings = {"z0", "z1", "z2"})
     void warmSubstitutesTakeOverWithFewProbesUntilTheZoneHasRecovered(String lostZone) {
-        simulation.awaitResult(cluster.nodes
-                .getFirst()
-                .admin()
-                .prepareImport(new IdInterval(0, RANGE_COUNT * RANGE_SIZE - 1), RANGE_COUNT * (50L << 20)));
-        cluster.addUsers("a", listFirstIds());
+        cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 50L << 20);
         simulation.runFor(Duration.ofSeconds(15));
         Map<Boolean, List<String>> nodeIdsByLoss = cluster.nodes.stream()
                 .map(ReadCluster.TestNode::getNodeId)
