@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** The messages between nodes. */
 public final class WireFormat {
     /** Nodes connect only to nodes of the same version. Any change to the schema of {@link #CODEC} must raise it. */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     public static final RecordCodec CODEC = new RecordCodec(Stream.of(
                     ReplicaMessages.TYPES,

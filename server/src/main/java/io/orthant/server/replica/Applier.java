@@ -75,9 +75,13 @@ final class Applier {
         return state.getProducers().getByteCount();
     }
 
-    /** Returns false while a worker has the state. */
-    boolean isKnownProducer(String producerId) {
-        return !isLent && state.getProducers().hasProducer(producerId);
+    /** Returns null if the range remembers the producer, or else the refusal of a node that admits no new one. */
+    @Nullable
+    Outcome checkKnownProducer(String producerId) {
+        if (isLent) {
+            return Outcome.BUSY;
+        }
+        return state.getProducers().hasProducer(producerId) ? null : Outcome.PRODUCER_LIMIT;
     }
 
     WriteSampler getWriteSampler() {

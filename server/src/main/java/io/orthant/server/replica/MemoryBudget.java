@@ -55,14 +55,15 @@ final class MemoryBudget {
         return Math.clamp(heapBytes / 128, 1 << 20, 16 << 20);
     }
 
-    boolean admitsNewProducers() {
-        return producerBytes < producerLimitBytes;
+    /** The limit of all tables has the same reserves, in proportion, as {@code maxProducerCount} gives one table. */
+    boolean admitsNewProducer(int maxProducerCount) {
+        return producerBytes * Write.MAX_PRODUCER_COUNT < producerLimitBytes * maxProducerCount;
     }
 
     void setProducerBytes(long byteCount) {
-        boolean wasAdmitting = admitsNewProducers();
+        boolean wasAdmitting = admitsNewProducer(Write.MAX_PRODUCER_COUNT);
         producerBytes = byteCount;
-        if (wasAdmitting && !admitsNewProducers()) {
+        if (wasAdmitting && !admitsNewProducer(Write.MAX_PRODUCER_COUNT)) {
             LOGGER.warn(
                     "The producer tables take {} bytes, so new producer IDs are refused until old ones expire; reuse clients, or raise the heap",
                     byteCount);

@@ -13,5 +13,7 @@ public enum Outcome {
     /** Not applied: a memory or disk limit is reached, or another split or move is in progress. A retry may succeed. */
     BUSY,
     /** The replica lost its leadership after appending the entry, which may or may not commit. */
-    UNKNOWN
+    UNKNOWN,
+    /** Not applied: the producer is new, and the range or its leader cannot remember another until one expires. */
+    PRODUCER_LIMIT
 }

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.RangeImage.Producer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,8 @@ final class ProducerTable {
     /** The heap of a map entry, its record and its string, besides the characters. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
+    private static final int RESERVED_PRODUCER_COUNT = Write.MAX_PRODUCER_COUNT / 10;
+
     /** Least recently used first. */
     private final LinkedHashMap<String, Producer> producers = new LinkedHashMap<>();
 
@@ -23,6 +26,26 @@ final class ProducerTable {
     ProducerTable(List<Producer> producers, long clockMillis) {
         producers.forEach(this::putProducer);
         this.clockMillis = clockMillis;
+    }
+
+    /**
+     * Returns the table size from which {@code write} is refused if its producer is new. One reserve is for saves, drops
+     * and deletions, and a second one for the nodes' own producers, so that no client can block those.
+     */
+    static int getMaxProducerCount(Write write) {
+        if (write.producerId().startsWith(Write.NODE_PRODUCER_PREFIX)) {
+            return Write.MAX_PRODUCER_COUNT + 2 * RESERVED_PRODUCER_COUNT;
+        }
+        return Write.MAX_PRODUCER_COUNT + (isPlainUpdate(write.operation()) ? 0 : RESERVED_PRODUCER_COUNT);
+    }
+
+    private static boolean isPlainUpdate(Operation operation) {
+        if (!(operation instanceof Operation.Update(byte[] batch))) {
+            return false;
+        }
+        UpdateBatch.Cursor cursor = UpdateBatch.wrap(batch).openCursor();
+        return !cursor.next()
+                || (cursor.getKind() != UpdateBatch.Kind.DROP && cursor.getKind() != UpdateBatch.Kind.DELETE_USERS);
     }
 
     List<Producer> getProducers() {
@@ -57,9 +80,9 @@ final class ProducerTable {
         return producer == null ? 1 : Long.compare(sequence, producer.sequence());
     }
 
-    /** Returns false, and records nothing, if the producer is new and the table is full. */
-    boolean recordSequence(String producerId, long sequence) {
-        if (producers.size() >= Write.MAX_PRODUCER_COUNT && !hasProducer(producerId)) {
+    /** Returns false, and records nothing, if the producer is new and the table has {@code maxProducerCount} entries. */
+    boolean recordSequence(String producerId, long sequence, int maxProducerCount) {
+        if (producers.size() >= maxProducerCount && !hasProducer(producerId)) {
             return false;
         }
         putProducer(new Producer(producerId, sequence, clockMillis));

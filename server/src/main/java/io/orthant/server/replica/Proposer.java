@@ -51,6 +51,11 @@ final class Proposer {
     }
 
     void proposeWrite(Write write, WriteCallback callback) {
+        int maxProducerCount = ProducerTable.getMaxProducerCount(write);
+        Outcome producerRefusal =
+                memory.admitsNewProducer(maxProducerCount) || write.operation() instanceof Operation.PutMetadata
+                        ? null
+                        : replica.getApplier().checkKnownProducer(write.producerId());
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = replica.getDescriptor().interval();
@@ -58,10 +63,12 @@ final class Proposer {
             callback.onOutcome(Outcome.WRONG_RANGE, 0);
         } else if (!leader.hasLiveQuorum()) {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
+        } else if (producerRefusal != null) {
+            callback.onOutcome(producerRefusal, 0);
         } else if (leader.isTransferring() || !tryReserveMemory(write)) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
-            propose(null, new Command.ApplyWrite(write, takeElapsedMillis()), callback);
+            propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
             if (write.operation() instanceof Operation.SaveTag) {
                 lastSaveIndex = replica.getRaft().getLog().getLastIndex();
             }
@@ -138,9 +145,6 @@ final class Proposer {
     private boolean tryReserveMemory(Write write) {
         if (write.operation() instanceof Operation.PutMetadata) {
             return true;
-        }
-        if (!memory.admitsNewProducers() && !replica.getApplier().isKnownProducer(write.producerId())) {
-            return false;
         }
         if (write.operation() instanceof Operation.Update(byte[] batch)) {
             RaftLog log = replica.getRaft().getLog();

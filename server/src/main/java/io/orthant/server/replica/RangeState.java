@@ -60,7 +60,11 @@ final class RangeState {
     }
 
     static @Nullable Command decodeCommand(Entry entry) {
-        return entry.payload().length == 0 ? null : (Command) COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        if (entry.payload().length == 0) {
+            return null;
+        }
+        Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        return decoded instanceof Command.ApplyWriteV1 write ? write.toCommand() : (Command) decoded;
     }
 
     /** Returns whether a command may take long although it is small. */
@@ -104,7 +108,7 @@ final class RangeState {
         }
         return switch (command) {
             case null -> DONE;
-            case Command.ApplyWrite(Write write, long elapsedMillis) -> applyWrite(write, elapsedMillis);
+            case Command.ApplyWrite applyWrite -> applyWrite(applyWrite);
             case Command.Split(long atId) -> split(atId);
             case Command.AdvanceClock(long elapsedMillis) -> {
                 producers.advanceClock(elapsedMillis);
@@ -114,8 +118,9 @@ final class RangeState {
         };
     }
 
-    private Result applyWrite(Write write, long elapsedMillis) {
-        producers.advanceClock(elapsedMillis);
+    private Result applyWrite(Command.ApplyWrite command) {
+        Write write = command.write();
+        producers.advanceClock(command.elapsedMillis());
         // A split may have entered the log after the leader checked the bounds.
         if (!write.interval().equals(descriptor.interval())) {
             return new Result.Completed(Outcome.WRONG_RANGE, 0);
@@ -124,8 +129,8 @@ final class RangeState {
         if (order < 0) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
         }
-        if (!producers.recordSequence(write.producerId(), write.sequence())) {
-            return new Result.Completed(Outcome.BUSY, 0);
+        if (!producers.recordSequence(write.producerId(), write.sequence(), command.maxProducerCount())) {
+            return new Result.Completed(Outcome.PRODUCER_LIMIT, 0);
         }
         if (order > 0) {
             applyOperation(write.operation());

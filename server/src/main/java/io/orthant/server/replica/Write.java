@@ -9,6 +9,9 @@ import io.orthant.bitmap.IdInterval;
  * @param producerId the range applies each {@code sequence} of a producer at most once, and never after a higher one
  */
 public record Write(IdInterval interval, String producerId, long sequence, Operation operation) {
-    /** The producers that a range remembers, about 10 MB of heap; a further one is refused until one expires. */
+    /** A range that remembers this many producers, about 16 MB of heap, refuses the updates of a further client. */
     public static final int MAX_PRODUCER_COUNT = 100_000;
+
+    /** Starts the producer IDs that nodes create. It is a control character, which a client's ID cannot contain. */
+    public static final String NODE_PRODUCER_PREFIX = "\u0001";
 }

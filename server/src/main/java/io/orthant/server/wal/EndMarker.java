@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class EndMarker {
     static final String FILE_NAME = "log-end";
 
+    private static final int VERSION = 1;
     private static final int FILE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     private final Disk disk;
@@ -46,7 +47,7 @@ final class EndMarker {
     }
 
     private static ByteBuffer encodeSequence(long sequence) {
-        ByteBuffer content = LogFormat.allocate(FILE_BYTES).putLong(sequence).putInt(LogFormat.VERSION);
+        ByteBuffer content = LogFormat.allocate(FILE_BYTES).putLong(sequence).putInt(VERSION);
         return content.putInt(Checksums.computeCrc32c(content.slice(0, content.position())))
                 .flip();
     }

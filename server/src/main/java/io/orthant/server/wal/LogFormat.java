@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFormat {
     static final String FILE_PREFIX = "wal-";
-    static final int VERSION = 1;
+    static final int VERSION = 2;
+
+    /** Later versions only add record types, so one codec reads them all. */
+    static final int OLDEST_READABLE_VERSION = 1;
+
     static final int HEADER_BYTES = 56;
     static final int ALIGNMENT = 8;
 

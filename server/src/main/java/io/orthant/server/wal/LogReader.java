@@ -93,9 +93,10 @@ public final class LogReader {
             if (header == null) {
                 break;
             }
-            if (header.version() != LogFormat.VERSION) {
+            if (header.version() < LogFormat.OLDEST_READABLE_VERSION || header.version() > LogFormat.VERSION) {
                 throw new IOException("log file " + name + " has format version " + header.version()
-                        + "; this release reads version " + LogFormat.VERSION);
+                        + "; this release reads versions " + LogFormat.OLDEST_READABLE_VERSION + " to "
+                        + LogFormat.VERSION);
             }
             long bodyOffset = offset + LogFormat.HEADER_BYTES;
             if (bodyOffset + header.bodyLength() > file.byteSize()) {

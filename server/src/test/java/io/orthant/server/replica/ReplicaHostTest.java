@@ -410,7 +410,9 @@ class ReplicaHostTest {
         simulation.runFor(Duration.ofSeconds(5));
 
         Write newWrite = new Write(IdInterval.ALL, "new", 1, operation);
-        assertThat(simulation.awaitResult(startProposal("n1", newWrite))).isEqualTo(Outcome.BUSY);
+        assertThat(simulation.awaitResult(startProposal("n1", newWrite))).isEqualTo(Outcome.PRODUCER_LIMIT);
+        assertThat(propose(0, new Write(IdInterval.ALL, Write.NODE_PRODUCER_PREFIX + "new", 1, operation)))
+                .isEqualTo(Outcome.DONE);
         assertThat(propose(0, new Write(IdInterval.ALL, longId, 2, operation))).isEqualTo(Outcome.DONE);
 
         // One tick covers the whole pause.
@@ -418,6 +420,7 @@ class ReplicaHostTest {
         process.pause();
         simulation.runFor(Duration.ofHours(26));
         process.resume();
+        simulation.runFor(Duration.ofSeconds(5));
         assertThat(propose(0, newWrite)).isEqualTo(Outcome.DONE);
     }
 

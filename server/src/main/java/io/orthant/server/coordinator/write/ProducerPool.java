@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * number of IDs that the ranges store at the peak concurrency.
  */
 final class ProducerPool {
-    /** A control character, which {@link WriteOptions} refuses in a client's producer ID. */
-    private static final char NAMESPACE = '\u0001';
-
     /** A hundredth of what a range remembers, so that a burst cannot lock new producers out for a day. */
     private static final int MAX_PRODUCER_COUNT = Write.MAX_PRODUCER_COUNT / 100;
 
@@ -30,7 +27,7 @@ final class ProducerPool {
 
     /** Sequences restart at each boot, so the prefix must be new; the clock is a second source beside the random bits. */
     ProducerPool(Environment environment) {
-        prefix = NAMESPACE
+        prefix = Write.NODE_PRODUCER_PREFIX
                 + Long.toUnsignedString(environment.random().nextLong(), Character.MAX_RADIX)
                 + Long.toString(environment.loop().getWallClockMillis(), Character.MAX_RADIX)
                 + '-';

@@ -279,6 +279,8 @@ final class WriteDispatcher {
             acknowledgePart(part, reply.count());
         } else if (outcome == Outcome.STALE_SEQUENCE) {
             failPart(part, Cause.STALE_SEQUENCE);
+        } else if (isCurrent && outcome == Outcome.PRODUCER_LIMIT) {
+            failPart(part, Cause.PRODUCER_LIMIT);
         } else if (isCurrent && outcome == Outcome.BUSY) {
             retryPart(part, Cause.BUSY);
         } else if (isCurrent) {

@@ -5,6 +5,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.replica.Write;
 import java.util.List;
 
 /**
@@ -21,7 +22,8 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         /** The leader or the relay refused the part for lack of resources. */
         BUSY,
         TIMEOUT,
-        STALE_SEQUENCE
+        STALE_SEQUENCE,
+        PRODUCER_LIMIT
     }
 
     /** @param mayApply false only if every attempt was certainly not sent or was refused */
@@ -65,6 +67,14 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         String location =
                 IdInterval.describeAll(failures.stream().map(Failure::interval).toList())
                         + "; the request is durable outside failed_ranges";
+        if (hasCause(Cause.PRODUCER_LIMIT)) {
+            return new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "too many producer IDs within a day: the limit is " + Write.MAX_PRODUCER_COUNT
+                            + " per range, and a sixth of the heap per node; reuse a producer_id, or send none."
+                            + " Refused for IDs " + location,
+                    failedRanges);
+        }
         return hasCause(Cause.UNAVAILABLE)
                 ? new OrthantException(
                         ErrorCode.RANGE_UNAVAILABLE, "no leader with a majority for IDs " + location, failedRanges)
