@@ -104,6 +104,7 @@
             <configuration>
               <includes>
                 <include>io/orthant/server/simulated/**</include>
+                <include>io/orthant/server/replica/ReplicaLogs.class</include>
               </includes>
             </configuration>
           </execution>

@@ -1,12 +1,15 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Configuration;
 import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** The checks of what must keep working during a fault. Both start from a fully replicated cluster. */
@@ -73,19 +76,14 @@ final class AvailabilityCheck {
             }
         }
         RangeDescriptor range = List.copyOf(ranges).get(random.nextInt(ranges.size()));
-        boolean hasMajority = range.configuration().getVoters().stream()
-                        .filter(voter -> cluster.getNode(voter.nodeId()).isRunning())
-                        .count()
-                >= range.configuration().getQuorumSize();
+        boolean hasMajority = hasRunningMajority(range.configuration());
         IdInterval interval = range.interval();
         boolean serves = hasMajority
                 ? clients.tryCount(endpoint, interval) && clients.tryUpdate(endpoint, interval)
                 : simulation.awaitResult(clients.sendCount(endpoint, interval, Duration.ofMillis(500)));
-        // A move or split that was under way changes the majority; a promotion does so even before it commits.
-        boolean isStable = range.equals(cluster.collectDescriptors().get(range.getRangeId()))
-                && range.configuration().members().size()
-                        == range.configuration().getVoterCount();
-        if (serves != hasMajority && isStable) {
+        // A move or split that was under way changes which nodes are the majority.
+        boolean isUnchanged = range.equals(cluster.collectDescriptors().get(range.getRangeId()));
+        if (serves != hasMajority && isUnchanged && (serves || !isBlockedByPromotion(range))) {
             throw new Violation(
                     Violation.Check.ISOLATION,
                     "range " + range.getRangeId() + (serves ? " serves without" : " fails with")
@@ -96,5 +94,23 @@ final class AvailabilityCheck {
                                     .toList()
                             + cluster.describeReplicas());
         }
+    }
+
+    /** A promotion raises the quorum to three of four as soon as a running replica has logged it, before it commits. */
+    private boolean isBlockedByPromotion(RangeDescriptor range) {
+        return cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .map(node -> node.findReplica(range.getRangeId()))
+                .filter(Objects::nonNull)
+                .map(ReplicaLogs::getLatestConfiguration)
+                .anyMatch(logged ->
+                        logged.getVoterCount() > range.configuration().getVoterCount() && !hasRunningMajority(logged));
+    }
+
+    private boolean hasRunningMajority(Configuration configuration) {
+        return configuration.getVoters().stream()
+                        .filter(voter -> cluster.getNode(voter.nodeId()).isRunning())
+                        .count()
+                >= configuration.getQuorumSize();
     }
 }

@@ -8,6 +8,17 @@ record CellState(long bits) {
 
     private static final int KNOWN_USERS = Users.TAGS_PER_PRODUCER;
 
+    /** Set while the state includes the unacknowledged update of the shared tags, so that it applies only once. */
+    private static final long PENDING_UPDATE_BIT = 1L << 62;
+
+    boolean hasPendingUpdate() {
+        return (bits & PENDING_UPDATE_BIT) != 0;
+    }
+
+    CellState withPendingUpdate(boolean hasPendingUpdate) {
+        return new CellState(hasPendingUpdate ? bits | PENDING_UPDATE_BIT : bits & ~PENDING_UPDATE_BIT);
+    }
+
     int getMembers(int tag) {
         return (int) (bits >>> (8 * tag)) & 0xFF;
     }

@@ -33,6 +33,10 @@ final class CheckedCluster {
                 .toList();
     }
 
+    ReferenceModel getModel() {
+        return model;
+    }
+
     ModelReader getReader() {
         return reader;
     }
@@ -73,18 +77,21 @@ final class CheckedCluster {
 
     /** Checks that every node serves, and that the members of every tag are right. */
     void checkAllData() {
-        ReadOptions options = new ReadOptions(IdInterval.ALL, true, REQUEST_TIMEOUT.toMillis());
-        for (int producer = 0; producer < Users.PRODUCER_COUNT; producer++) {
-            for (ModelExpression tag : ModelReader.listTags(producer)) {
-                SimulatedNode node = cluster.drawNode(random);
-                requireSuccess(repeatAttempt(() -> reader.sendUsers(node, tag, options, 1000)), "listing users", node);
-            }
-        }
+        IntStream.range(0, Users.PRODUCER_COUNT).forEach(this::checkMembers);
         for (SimulatedNode node : cluster.getNodes()) {
             requireSuccess(tryUpdate(node, IdInterval.ALL), "an update", node);
             requireSuccess(tryCount(node, IdInterval.ALL), "a count", node);
         }
         cluster.checkReplicas();
+    }
+
+    /** Checks the members of each tag of {@code producer}. */
+    void checkMembers(int producer) {
+        ReadOptions options = new ReadOptions(IdInterval.ALL, true, REQUEST_TIMEOUT.toMillis());
+        for (ModelExpression tag : ModelReader.listTags(producer)) {
+            SimulatedNode node = cluster.drawNode(random);
+            requireSuccess(repeatAttempt(() -> reader.sendUsers(node, tag, options, 1000)), "listing users", node);
+        }
     }
 
     private void requireSuccess(boolean isSuccess, String action, SimulatedNode node) {

@@ -1,5 +1,6 @@
 package io.orthant.testkit.simulator;
 
+import java.util.List;
 import java.util.function.IntBinaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -46,6 +47,15 @@ record ModelExpression(String text, Meaning meaning) {
                                         .reduce(0, (a, b) -> a | b));
             default -> base;
         };
+    }
+
+    /** Returns the tags of {@code owner} that the expression names or matches. */
+    List<Integer> listReadTags(int owner) {
+        return IntStream.range(0, Users.TAGS_PER_PRODUCER)
+                .filter(tag ->
+                        text.contains(Users.getTagName(owner, tag)) || text.contains(Users.getTagPrefix(owner) + "*"))
+                .boxed()
+                .toList();
     }
 
     ModelExpression intersect(ModelExpression other) {

@@ -78,7 +78,7 @@ final class ModelProducer {
 
         private void sendRequest(SimulatedNode node, Duration timeout, SimulatedNode.Callback<Object> callback) {
             WriteOptions options = new WriteOptions(isAnonymous ? null : "producer-" + producer, sequence, timeout);
-            node.sendRequest(this, timeout, core -> write.sender().send(core.getWrites(), options), callback);
+            node.sendRequest(this, timeout, core -> write.sender().send(core, options), callback);
         }
 
         private void recordReply(@Nullable OrthantException error) {

@@ -36,12 +36,13 @@ final class ModelReader {
     CompletableFuture<Boolean> sendRandomQuery(SimulatedNode node, int producer, Duration timeout) {
         ModelExpression expression = ModelExpression.drawQuery(random, producer);
         ReadOptions options = new ReadOptions(Users.drawInterval(random), true, timeout.toMillis());
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(13)) {
             case 0 -> sendUsers(node, expression, options, 1 + random.nextInt(100));
             case 1 -> sendExport(node, expression, options);
             case 2 -> sendBreakdown(node, expression, producer, options);
             case 3 -> sendOverlap(node, expression, ModelExpression.drawQuery(random, producer), options);
             case 4, 5, 6, 7 -> sendCounts(node, listTags(producer), options);
+            case 8 -> sendListing(node, producer, options);
             default -> sendCount(node, expression, options);
         };
     }
@@ -112,17 +113,32 @@ final class ModelReader {
                 options,
                 queries -> queries.computeBreakdown(audience.text(), selection, options),
                 (read, response) -> {
-                    Map<String, Long> countsByTag =
-                            response.tags().stream().collect(Collectors.toMap(TagCount::tag, TagCount::count));
                     read.checkCounts(
                             Stream.concat(Stream.of(audience), tags.stream().map(audience::intersect))
                                     .toList(),
                             options.interval(),
-                            LongStream.concat(
-                                            LongStream.of(response.count()),
-                                            tags.stream().mapToLong(tag -> countsByTag.getOrDefault(tag.text(), 0L)))
+                            LongStream.concat(LongStream.of(response.count()), selectCounts(tags, response.tags()))
                                     .toArray());
                 });
+    }
+
+    private CompletableFuture<Boolean> sendListing(SimulatedNode node, int producer, ReadOptions options) {
+        List<ModelExpression> tags = listTags(producer);
+        String prefix = Users.getTagPrefix(producer);
+        return sendQuery(
+                node,
+                "tags " + prefix,
+                options,
+                queries -> queries.listTags(prefix, null, tags.size(), options),
+                (read, response) -> read.checkCounts(
+                        tags,
+                        options.interval(),
+                        selectCounts(tags, response.tags()).toArray()));
+    }
+
+    private static LongStream selectCounts(List<ModelExpression> tags, List<TagCount> counts) {
+        Map<String, Long> countsByTag = counts.stream().collect(Collectors.toMap(TagCount::tag, TagCount::count));
+        return tags.stream().mapToLong(tag -> countsByTag.getOrDefault(tag.text(), 0L));
     }
 
     private CompletableFuture<Boolean> sendExport(SimulatedNode node, ModelExpression expression, ReadOptions options) {

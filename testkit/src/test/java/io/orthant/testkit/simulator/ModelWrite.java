@@ -4,8 +4,8 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
-import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.node.NodeCore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,9 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A write request of one producer: how to send it, and what it does to a cell. */
 record ModelWrite(
-        String text, Sender sender, Effect effect, @Nullable ModelExpression savedTag) {
+        String text,
+        Sender sender,
+        Effect effect,
+        @Nullable ModelExpression savedTag,
+        @Nullable TagChange tagChange) {
+    /** The tag that a save, replace or drop writes as a whole, and those that it reads. */
+    record TagChange(int targetTag, List<Integer> sourceTags) {}
+
     interface Sender {
-        CompletableFuture<?> send(WriteCoordinator writes, WriteOptions options);
+        CompletableFuture<?> send(NodeCore core, WriteOptions options);
     }
 
     interface Effect {
@@ -29,14 +36,8 @@ record ModelWrite(
     /** Draws any kind of write; {@code maxFillerCount} limits the IDs that only add log volume. */
     static ModelWrite drawWrite(RandomGenerator random, int producer, int maxFillerCount) {
         int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
-        String name = Users.getTagName(producer, tag);
         return switch (random.nextInt(20)) {
-            case 0 ->
-                new ModelWrite(
-                        "drop " + name,
-                        (writes, options) -> writes.dropTag(name, options),
-                        (_, state) -> state.withMembers(tag, 0),
-                        null);
+            case 0 -> createDrop(producer, tag);
             case 1 -> drawDeletion(random, producer);
             case 2, 3, 4 -> drawSave(random, producer, tag);
             default -> drawUpdate(random, producer, maxFillerCount);
@@ -87,27 +88,55 @@ record ModelWrite(
             }
             return result;
         };
-        return new ModelWrite(steps.toString(), (writes, options) -> writes.update(batch, options), effect, null);
+        return new ModelWrite(
+                steps.toString(), (core, options) -> core.getWrites().update(batch, options), effect, null, null);
+    }
+
+    static ModelWrite createDrop(int producer, int tag) {
+        String name = Users.getTagName(producer, tag);
+        return new ModelWrite(
+                "drop " + name,
+                (core, options) -> core.getWrites().dropTag(name, options),
+                (_, state) -> state.withMembers(tag, 0),
+                null,
+                new TagChange(tag, List.of()));
+    }
+
+    static ModelWrite drawReplacement(RandomGenerator random, int producer, int tag) {
+        String name = Users.getTagName(producer, tag);
+        long users = random.nextLong() >>> (8 * random.nextInt(3)) | 1;
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(Kind.CLEAR, name)
+                .append(Kind.ADD, name, IdSet.of(Users.toUserIds(producer, users)))
+                .build();
+        return new ModelWrite(
+                "replace " + name + " " + Long.toHexString(users),
+                (core, options) -> core.getWrites().update(batch, options),
+                (chunk, state) -> state.withMembers(tag, 0).addUsers(tag, getUsers(users, chunk)),
+                null,
+                new TagChange(tag, List.of()));
     }
 
     /** Half of the saves toggle members, so that applying one twice is visible. */
-    private static ModelWrite drawSave(RandomGenerator random, int producer, int tag) {
+    static ModelWrite drawSave(RandomGenerator random, int producer, int tag) {
         ModelExpression target = ModelExpression.ofTag(producer, tag);
         ModelExpression operand = ModelExpression.drawOverTags(random, producer, random.nextInt(2));
         ModelExpression source = random.nextBoolean() ? target.toggle(operand) : operand;
         return new ModelWrite(
                 "save " + target + " = " + source,
-                (writes, options) -> writes.saveTag(target.text(), source.text(), options),
+                (core, options) -> core.getWrites().saveTag(target.text(), source.text(), options),
                 (_, state) -> state.withMembers(tag, source.meaning().selectUsers(producer, state)),
-                target);
+                target,
+                new TagChange(tag, source.listReadTags(producer)));
     }
 
-    private static ModelWrite drawDeletion(RandomGenerator random, int producer) {
+    static ModelWrite drawDeletion(RandomGenerator random, int producer) {
         long users = random.longs(2).reduce(-1L, (first, second) -> first & second) | 1;
         return new ModelWrite(
                 "delete " + Long.toHexString(users),
-                (writes, options) -> writes.deleteUsers(IdSet.of(Users.toUserIds(producer, users)), options),
+                (core, options) -> core.getWrites().deleteUsers(IdSet.of(Users.toUserIds(producer, users)), options),
                 (chunk, state) -> state.deleteUsers(getUsers(users, chunk)),
+                null,
                 null);
     }
 

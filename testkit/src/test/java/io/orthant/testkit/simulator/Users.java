@@ -6,10 +6,16 @@ import java.util.stream.IntStream;
 
 /**
  * The users and tags of a run. Each producer owns its tags and, in each of a few chunks, eight users. A <em>cell</em> is
- * one producer's users in one chunk: a range holds all or none of it, and only one sequential client changes it.
+ * one producer's users in one chunk: a range holds all or none of it.
  */
 final class Users {
     static final int PRODUCER_COUNT = 3;
+
+    /** The owner of the shared tags, which several clients change at once. */
+    static final int SHARED_PRODUCER = PRODUCER_COUNT;
+
+    private static final int OWNER_COUNT = PRODUCER_COUNT + 1;
+
     static final int TAGS_PER_PRODUCER = 4;
     static final int USERS_PER_CELL = 8;
 
@@ -17,7 +23,7 @@ final class Users {
     private static final long[] CHUNK_INDEXES = {0, 1, 2, 3, 5, 8, 70_000, Long.MAX_VALUE >>> IdInterval.CHUNK_BITS};
 
     static final int CHUNK_COUNT = CHUNK_INDEXES.length;
-    static final int CELL_COUNT = PRODUCER_COUNT * CHUNK_COUNT;
+    static final int CELL_COUNT = OWNER_COUNT * CHUNK_COUNT;
 
     private Users() {}
 
@@ -35,8 +41,8 @@ final class Users {
 
     /** The producers' users interleave and include the first and the last ID of the chunk. */
     static long getUserId(int cell, int user) {
-        int position = user * PRODUCER_COUNT + getProducer(cell);
-        return getChunkFirstId(cell % CHUNK_COUNT) + position * 0xFFFFL / (USERS_PER_CELL * PRODUCER_COUNT - 1);
+        int position = user * OWNER_COUNT + getProducer(cell);
+        return getChunkFirstId(cell % CHUNK_COUNT) + position * 0xFFFFL / (USERS_PER_CELL * OWNER_COUNT - 1);
     }
 
     static String getTagPrefix(int producer) {

@@ -7,6 +7,8 @@ final class Violation extends AssertionError {
     enum Check {
         /** A result that the reference model rules out: stale, torn, lost, doubled or resurrected (I2 to I6). */
         ANSWER,
+        /** A result that only different versions of a tag in different ranges explain. */
+        MIXED_TAG,
         /** An error code that the request must not get. */
         ERROR_CODE,
         /** A request that outlives its timeout on a running node. */

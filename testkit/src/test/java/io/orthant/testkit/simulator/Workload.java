@@ -17,6 +17,7 @@ final class Workload {
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final RandomGenerator random;
+    private final ClientScheduler scheduler;
     private final RunStatistics statistics;
     private final ModelReader reader;
     private final List<ModelProducer> producers;
@@ -26,7 +27,6 @@ final class Workload {
     private final long meanPauseNanos;
     private final int[] abandonedWriteCounts = new int[Users.PRODUCER_COUNT];
     private int activeProducerCount;
-    private boolean isStopped;
     private boolean isOperatorSuspended;
 
     Workload(
@@ -44,6 +44,7 @@ final class Workload {
         this.acknowledgementListener = acknowledgementListener;
         simulation = cluster.getSimulation();
         random = simulation.getRandom().split();
+        scheduler = new ClientScheduler(cluster, random);
         meanPauseNanos = 100_000_000L << random.nextInt(3);
     }
 
@@ -52,9 +53,9 @@ final class Workload {
             activeProducerCount++;
             sendNextWrite(producer);
         }
-        repeatRandomly(meanPauseNanos, () -> sendQuery(random.nextInt(Users.PRODUCER_COUNT)));
-        repeatRandomly(8 * meanPauseNanos, this::sendLateDuplicate);
-        repeatRandomly(100_000_000, cluster::checkReplicas);
+        scheduler.repeatRandomly(meanPauseNanos, () -> sendQuery(random.nextInt(Users.PRODUCER_COUNT)));
+        scheduler.repeatRandomly(8 * meanPauseNanos, this::sendLateDuplicate);
+        scheduler.repeatRandomly(100_000_000, cluster::checkReplicas);
         if (random.nextInt(8) != 0) {
             repeatOperation(400_000_000L << random.nextInt(3), this::sendSplit);
         }
@@ -71,7 +72,7 @@ final class Workload {
 
     /** Starts no further request; the producers still retry their current ones. */
     void stop() {
-        isStopped = true;
+        scheduler.stop();
     }
 
     /** Suspends splits, moves and transfers, which would keep the cluster from ever being fully in sync. */
@@ -84,7 +85,7 @@ final class Workload {
     }
 
     private void sendNextWrite(int producer) {
-        if (isStopped) {
+        if (scheduler.isStopped()) {
             activeProducerCount--;
             return;
         }
@@ -97,7 +98,7 @@ final class Workload {
     }
 
     private void sendAttempt(int producer, ModelProducer.Request request, boolean isAnonymous) {
-        request.sendAttempt(drawEndpoint(), drawTimeout())
+        request.sendAttempt(scheduler.drawEndpoint(), scheduler.drawTimeout())
                 .thenAccept(isAcknowledged -> {
                     statistics.incrementCounter(isAcknowledged ? "acknowledged writes" : "failed write attempts");
                     if (isAcknowledged) {
@@ -110,11 +111,11 @@ final class Workload {
                             sendQuery(producer);
                         }
                     } else if (!isAnonymous && !abandonsWrite(producer)) {
-                        simulation.schedule(drawDelay(meanPauseNanos / 2), () -> sendAttempt(producer, request, false));
+                        scheduler.scheduleRandomly(meanPauseNanos / 2, () -> sendAttempt(producer, request, false));
                         return;
                     }
-                    simulation.schedule(
-                            random.nextInt(3) == 0 ? 0 : drawDelay(3 * meanPauseNanos), () -> sendNextWrite(producer));
+                    scheduler.scheduleRandomly(
+                            random.nextInt(3) == 0 ? 0 : 3 * meanPauseNanos, () -> sendNextWrite(producer));
                 })
                 .exceptionally(this::reportFailure);
     }
@@ -131,19 +132,23 @@ final class Workload {
     private void sendLateDuplicate() {
         if (!acknowledgedRequests.isEmpty()) {
             int age = random.nextInt(Math.min(8, acknowledgedRequests.size()));
-            acknowledgedRequests.reversed().get(age).sendLateDuplicate(drawEndpoint(), drawTimeout());
+            acknowledgedRequests
+                    .reversed()
+                    .get(age)
+                    .sendLateDuplicate(scheduler.drawEndpoint(), scheduler.drawTimeout());
         }
     }
 
     private void sendQuery(int producer) {
-        reader.sendRandomQuery(drawEndpoint(), producer, drawTimeout())
+        reader.sendRandomQuery(scheduler.drawEndpoint(), producer, scheduler.drawTimeout())
                 .thenAccept(hasResult -> statistics.incrementCounter(hasResult ? "checked queries" : "failed queries"));
     }
 
     private void sendSplit() {
         long atId = Users.drawSplitId(random);
-        Duration timeout = drawTimeout();
-        drawEndpoint()
+        Duration timeout = scheduler.drawTimeout();
+        scheduler
+                .drawEndpoint()
                 .sendRequest(
                         "split at " + atId, timeout, core -> core.getAdmin().split(atId, timeout), (_, _) -> {});
     }
@@ -155,9 +160,10 @@ final class Workload {
         }
         String source = drawVoter(range);
         String target = cluster.drawNode(random).getNodeId();
-        Duration timeout = drawTimeout();
+        Duration timeout = scheduler.drawTimeout();
         if (range.configuration().findMember(target) == null) {
-            drawEndpoint()
+            scheduler
+                    .drawEndpoint()
                     .sendRequest(
                             "move range " + range.getRangeId() + " from " + source + " to " + target,
                             timeout,
@@ -169,13 +175,15 @@ final class Workload {
 
     private void drainAndResume() {
         String nodeId = cluster.drawNode(random).getNodeId();
-        Duration timeout = drawTimeout();
-        drawEndpoint()
+        Duration timeout = scheduler.drawTimeout();
+        scheduler
+                .drawEndpoint()
                 .sendRequest(
                         "drain " + nodeId,
                         timeout,
                         core -> core.getAdmin().drainNode(nodeId, timeout),
-                        (_, _) -> drawEndpoint()
+                        (_, _) -> scheduler
+                                .drawEndpoint()
                                 .sendRequest(
                                         "resume " + nodeId,
                                         timeout,
@@ -201,33 +209,10 @@ final class Workload {
         return voters.get(random.nextInt(voters.size())).nodeId();
     }
 
-    /** Prefers running nodes, so that clients spend little time waiting. */
-    private SimulatedNode drawEndpoint() {
-        SimulatedNode node = cluster.drawNode(random);
-        return node.isRunning() ? node : cluster.drawNode(random);
-    }
-
-    private Duration drawTimeout() {
-        return Duration.ofMillis(random.nextInt(4) == 0 ? 1 + random.nextInt(100) : 500 + random.nextInt(2500));
-    }
-
-    private long drawDelay(long meanNanos) {
-        return random.nextLong(2 * meanNanos);
-    }
-
     private void repeatOperation(long meanNanos, Runnable operation) {
-        repeatRandomly(meanNanos, () -> {
+        scheduler.repeatRandomly(meanNanos, () -> {
             if (!isOperatorSuspended) {
                 operation.run();
-            }
-        });
-    }
-
-    private void repeatRandomly(long meanNanos, Runnable action) {
-        simulation.schedule(drawDelay(meanNanos), () -> {
-            if (!isStopped) {
-                action.run();
-                repeatRandomly(meanNanos, action);
             }
         });
     }

@@ -1,0 +1,13 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Configuration;
+
+/** Shows the simulator's checks what a replica has logged but not yet applied. */
+public final class ReplicaLogs {
+    private ReplicaLogs() {}
+
+    /** Returns the configuration that decides the replica's quorums, which may be uncommitted. */
+    public static Configuration getLatestConfiguration(LocalReplica replica) {
+        return ((Replica) replica).getRaft().getLog().getLatestConfiguration();
+    }
+}

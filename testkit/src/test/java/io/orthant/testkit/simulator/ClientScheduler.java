@@ -1,0 +1,49 @@
+package io.orthant.testkit.simulator;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/** Decides when a workload's clients send their requests, to which node and with which timeout. */
+final class ClientScheduler {
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private boolean isStopped;
+
+    ClientScheduler(SimulatedCluster cluster, RandomGenerator random) {
+        this.cluster = cluster;
+        this.random = random;
+    }
+
+    /** Ends the repetitions of {@link #repeatRandomly}. */
+    void stop() {
+        isStopped = true;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    /** Prefers running nodes, so that clients spend little time waiting. */
+    SimulatedNode drawEndpoint() {
+        SimulatedNode node = cluster.drawNode(random);
+        return node.isRunning() ? node : cluster.drawNode(random);
+    }
+
+    /** A quarter of the timeouts are short enough to interrupt a healthy request. */
+    Duration drawTimeout() {
+        return Duration.ofMillis(random.nextInt(4) == 0 ? 1 + random.nextInt(100) : 500 + random.nextInt(2500));
+    }
+
+    void scheduleRandomly(long meanNanos, Runnable action) {
+        cluster.getSimulation().schedule(meanNanos == 0 ? 0 : random.nextLong(2 * meanNanos), action);
+    }
+
+    void repeatRandomly(long meanNanos, Runnable action) {
+        scheduleRandomly(meanNanos, () -> {
+            if (!isStopped) {
+                action.run();
+                repeatRandomly(meanNanos, action);
+            }
+        });
+    }
+}
