@@ -33,6 +33,11 @@ public final class Plan implements Selector {
         return new Plan(expression);
     }
 
+    /** Returns whether the result depends on the set of known users, as that of {@code NOT a} does. */
+    public boolean readsKnownUsers() {
+        return List.of(keys).contains(TagKey.KNOWN_USERS);
+    }
+
     boolean hasPatterns() {
         return hasPatterns;
     }

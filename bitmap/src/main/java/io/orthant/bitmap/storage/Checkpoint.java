@@ -91,7 +91,10 @@ public final class Checkpoint {
                 writer.writeRecord(key, TagState.REPLACED);
                 hasContainers = true;
             } else if (!isCompaction() && changes.isReplaced()) {
-                writer.writeRecord(key, TagState.DROPPED);
+                // A tombstone makes a compaction due, so a tag that never reached the base file gets none.
+                if (retainedFiles.getFirst().findState(key) != null) {
+                    writer.writeRecord(key, TagState.DROPPED);
+                }
             } else if (!isCompaction() && (exists || version.hasTag(key))) {
                 hasContainers |= writeChanges(writer, key, changes, members);
             }

@@ -1,6 +1,7 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
@@ -9,6 +10,7 @@ import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.kernel.ValueLists;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -84,7 +86,7 @@ final class DeltaWriter implements AutoCloseable {
         scratch.popTo(0);
     }
 
-    void apply(UpdateBatch batch) {
+    void apply(UpdateBatch batch, List<TagSet> stagedTargets) {
         TagKey[] keys = workspace.keys;
         Arrays.fill(keys, TagKey.KNOWN_USERS);
         UpdateBatch.Cursor ahead = batch.openCursor();
@@ -99,12 +101,59 @@ final class DeltaWriter implements AutoCloseable {
             workspace.prefetchSink += tags.prefetchLogs(keys, workspace.chunkIndexes);
             for (int index = 0; index < count && update.next(); index++) {
                 applyUpdate(keys[index], update);
+                if (!stagedTargets.isEmpty() && isInAny(update.getTag(), stagedTargets)) {
+                    stageUpdate(keys[index], update);
+                }
             }
         }
         addDeferredUsers();
     }
 
-    /** Replaces the members of a tag with {@code ids}, which are known users. */
+    /** Applies an update of the tag {@code key} to its staged copy only. */
+    void stageUpdate(TagKey key, UpdateBatch.Cursor update) {
+        switch (update.getKind()) {
+            case ADD -> changeMembers(key.toStagedKey(), update.getIds(), true);
+            case REMOVE, CLEAR, DROP -> applyUpdate(key.toStagedKey(), update);
+            case DELETE_USERS, ADD_KNOWN_USERS -> {}
+        }
+    }
+
+    /** Adds those of {@code ids} to a staged copy that are in none of the tags {@code maskKeys}. */
+    void addUnmaskedMembers(TagKey stagedKey, IdSet.Cursor ids, List<TagKey> maskKeys) {
+        if (maskKeys.isEmpty()) {
+            changeMembers(stagedKey, ids, true);
+            return;
+        }
+        IdSet.Builder unmasked = new IdSet.Builder();
+        while (ids.next()) {
+            long users = pushIds(ids);
+            for (TagKey maskKey : maskKeys) {
+                Bitsets.removeAll(users, pushMembers(maskKey, ids.getChunkIndex()));
+            }
+            Memory.read(users, workspace.words);
+            scratch.popTo(0);
+            unmasked.addChunk(ids.getChunkIndex(), workspace.words);
+        }
+        changeMembers(stagedKey, unmasked.build().openCursor(), true);
+    }
+
+    IdSet readMembers(TagKey key) {
+        IdSet.Builder ids = new IdSet.Builder();
+        TagCursor cursor = workspace.members;
+        cursor.open(current, key);
+        for (long chunk = cursor.loadNextChunk(0);
+                chunk != TagCursor.NO_CHUNK;
+                chunk = cursor.loadNextChunk(chunk + 1)) {
+            long members = scratch.pushCleared();
+            cursor.addTo(members);
+            Memory.read(members, workspace.words);
+            scratch.popTo(0);
+            ids.addChunk(chunk, workspace.words);
+        }
+        return ids.build();
+    }
+
+    /** Replaces the members of a tag with {@code ids}, and leaves the known users as they are. */
     void replaceTag(TagKey key, IdSet ids) {
         tags.addGeneration(key, TagState.REPLACED, sequence);
         changeMembers(key, ids.openCursor(), true);
@@ -130,6 +179,10 @@ final class DeltaWriter implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private static boolean isInAny(String tag, List<TagSet> tagSets) {
+        return tagSets.stream().anyMatch(tagSet -> tagSet.contains(tag));
     }
 
     private void applyUpdate(TagKey key, UpdateBatch.Cursor update) {
@@ -224,15 +277,16 @@ final class DeltaWriter implements AutoCloseable {
         }
     }
 
-    private void dropTag(TagKey key) {
+    void dropTag(TagKey key) {
         if (current.hasTag(key)) {
             tags.addGeneration(key, TagState.DROPPED, sequence);
-            hasDroppedTags = true;
+            // Every save drops its staged copy, which must not make a compaction due.
+            hasDroppedTags |= !key.isInternal();
             refreshDelta();
         }
     }
 
-    private void addKnownUsers(IdSet.Cursor ids, boolean mayDefer) {
+    void addKnownUsers(IdSet.Cursor ids, boolean mayDefer) {
         TagCursor known = workspace.knownUsers;
         while (ids.next()) {
             if (!isKnownUsersOpen) {
@@ -303,9 +357,12 @@ final class DeltaWriter implements AutoCloseable {
 
     private void deleteUsers(IdSet.Cursor ids) {
         Map<Long, char[]> deleted = new LinkedHashMap<>();
+        // A staged copy may hold users who are not known yet.
+        boolean hasStagedTags = current.streamStagedKeys().findAny().isPresent();
         while (ids.next()) {
             long users = pushIds(ids);
-            if (Bitsets.countIntersection(users, pushMembers(TagKey.KNOWN_USERS, ids.getChunkIndex())) > 0) {
+            if (hasStagedTags
+                    || Bitsets.countIntersection(users, pushMembers(TagKey.KNOWN_USERS, ids.getChunkIndex())) > 0) {
                 deleted.put(ids.getChunkIndex(), Containers.encodeBitset(users));
             }
             scratch.popTo(0);

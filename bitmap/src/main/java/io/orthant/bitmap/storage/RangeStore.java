@@ -1,12 +1,14 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Scratch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,17 +64,71 @@ public final class RangeStore {
 
     /** Applies a batch whose IDs lie inside the range. If this throws, the store must be discarded. */
     public void apply(UpdateBatch batch) {
+        apply(batch, List.of());
+    }
+
+    /** Like {@link #apply(UpdateBatch)}, but an update of a tag in {@code stagedTargets} also changes its staged copy. */
+    public void apply(UpdateBatch batch, List<TagSet> stagedTargets) {
         try (DeltaWriter writer = new DeltaWriter(version)) {
-            writer.apply(batch);
+            writer.apply(batch, stagedTargets);
             version = writer.finish();
         }
     }
 
+    /**
+     * Applies a batch to the staged copies of its tags. No query or listing sees a staged copy, and its members do not
+     * become known users. Deleting a user removes it from the staged copies too.
+     */
+    public void stageUpdates(UpdateBatch batch) {
+        try (DeltaWriter writer = new DeltaWriter(version)) {
+            for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+                writer.stageUpdate(TagKey.of(update.getTag()), update);
+            }
+            version = writer.finish();
+        }
+    }
+
+    /** Like {@link #stageUpdates} for additions, but skips the members of the staged copies that {@code listMasks} names for a tag. */
+    public void stageAdditions(UpdateBatch batch, Function<String, List<String>> listMasks) {
+        try (DeltaWriter writer = new DeltaWriter(version)) {
+            for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+                List<TagKey> maskKeys = listMasks.apply(update.getTag()).stream()
+                        .map(mask -> TagKey.of(mask).toStagedKey())
+                        .filter(version::hasTag)
+                        .toList();
+                writer.addUnmaskedMembers(TagKey.of(update.getTag()).toStagedKey(), update.getIds(), maskKeys);
+            }
+            version = writer.finish();
+        }
+    }
+
+    /** Makes the selected users the staged copy of {@code tag}. */
+    public void stageTag(String tag, Selector selector) {
+        replaceTag(TagKey.of(tag).toStagedKey(), selector);
+    }
+
+    public long countStagedMembers(String tag) {
+        return countMembers(version, TagKey.of(tag).toStagedKey());
+    }
+
+    /** Replaces each of {@code targets} with its staged copy, whose members become known, or drops it if it has none. */
+    public void switchToStaged(TagSet targets) {
+        version = StagedTags.switchTags(version, targets);
+    }
+
+    public void discardStaged(TagSet targets) {
+        version = StagedTags.discardTags(version, targets);
+    }
+
     /** Replaces the members of {@code tag} with the selected users, and returns their count. */
     public long saveTag(String tag, Selector selector) {
+        return replaceTag(TagKey.of(tag), selector);
+    }
+
+    private long replaceTag(TagKey key, Selector selector) {
         IdSet users = selector.selectAll(version);
         try (DeltaWriter writer = new DeltaWriter(version)) {
-            writer.replaceTag(TagKey.of(tag), users);
+            writer.replaceTag(key, users);
             version = writer.finish();
         }
         return users.getCardinality();
@@ -227,10 +283,14 @@ public final class RangeStore {
     }
 
     private static long countKnownUsers(RangeVersion version) {
+        return countMembers(version, TagKey.KNOWN_USERS);
+    }
+
+    private static long countMembers(RangeVersion version, TagKey key) {
         long[] everyValue = new long[Bitsets.WORDS];
         Arrays.fill(everyValue, -1L);
         TagCursor cursor = new TagCursor(new Scratch());
-        return version.sumChunks(cursor, TagKey.KNOWN_USERS, _ -> cursor.countMembersIn(everyValue));
+        return version.sumChunks(cursor, key, _ -> cursor.countMembersIn(everyValue));
     }
 
     private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {

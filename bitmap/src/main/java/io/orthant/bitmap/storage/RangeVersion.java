@@ -1,8 +1,10 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.kernel.Scratch;
 import java.lang.ref.Reference;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -62,21 +64,43 @@ public final class RangeVersion {
     public Stream<TagKey> streamTags(String prefix, @Nullable String fromTag) {
         TagKey prefixKey = TagKey.of(prefix);
         TagKey from = fromTag == null ? prefixKey : Collections.max(List.of(prefixKey, TagKey.of(fromTag)));
+        return streamKeys(prefixKey, from);
+    }
+
+    /** Returns the version that {@link RangeStore#switchToStaged} would produce. It copies the staged tags. */
+    public RangeVersion withSwitchedTags(List<TagSet> targetSets) {
+        Layer[] extended = Arrays.copyOf(layers, layers.length + 1);
+        extended[layers.length] = new Delta(getTopDelta().getPosition());
+        RangeVersion version = new RangeVersion(interval, extended);
+        for (TagSet targets : targetSets) {
+            version = StagedTags.switchTags(version, targets);
+        }
+        return version;
+    }
+
+    Stream<TagKey> streamStagedKeys() {
+        TagKey prefix = TagKey.of("").toStagedKey();
+        return streamKeys(prefix, prefix);
+    }
+
+    /** Lists staged copies if {@code prefixKey} is a staged key, and ordinary tags otherwise. */
+    Stream<TagKey> streamKeys(TagKey prefixKey, TagKey from) {
         NameMerger names = new NameMerger(List.of(layers), from);
-        boolean mayHaveDroppedTags = hasTombstones();
+        boolean isStaged = prefixKey.isInternal();
+        boolean mayHaveDroppedTags = isStaged || hasTombstones();
         return Stream.iterate(
                         names.readNext(),
-                        key -> key != null && !key.isInternal() && key.startsWith(prefixKey),
+                        key -> key != null && key.isInternal() == isStaged && key.startsWith(prefixKey),
                         _ -> names.readNext())
                 .map(Objects::requireNonNull)
                 .filter(key ->
                         (!mayHaveDroppedTags && layers[names.getOldestLayer()] instanceof SegmentFile) || hasTag(key));
     }
 
-    /** Returns a hash of the tags, their members and the known users that does not depend on the layers. Reads all. */
+    /** Returns a hash of the tags, the staged copies and the known users that does not depend on the layers. Reads all. */
     public long computeDigest() {
         TagCursor cursor = new TagCursor(new Scratch());
-        return Stream.concat(streamTags("", null), Stream.of(TagKey.KNOWN_USERS))
+        return Stream.concat(Stream.concat(streamTags("", null), streamStagedKeys()), Stream.of(TagKey.KNOWN_USERS))
                 .mapToLong(key -> computeTagDigest(cursor, key))
                 .sum();
     }

@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A tag name in UTF-8 with its hash, prepared once for lookups in many ranges. Ordered by code point. */
 public final class TagKey implements Comparable<TagKey> {
-    /** Two internal tags have names that are not valid UTF-8 and sort after every other. */
-    private static final int FIRST_INTERNAL_BYTE = 0xFE;
+    /** Internal tags have names that are not valid UTF-8 and sort after every other. This byte starts a staged copy. */
+    private static final int FIRST_INTERNAL_BYTE = 0xFD;
 
     /** All users that were added to a tag and not deleted since. */
     public static final TagKey KNOWN_USERS = new TagKey(new byte[] {(byte) 0xFF});
 
     /** The users that a layer deletes from all layers below it. Each layer has its own, made of containers only. */
-    static final TagKey DELETED_USERS = new TagKey(new byte[] {(byte) FIRST_INTERNAL_BYTE});
+    static final TagKey DELETED_USERS = new TagKey(new byte[] {(byte) 0xFE});
 
     final byte[] name;
     final int hash;
@@ -27,6 +27,19 @@ public final class TagKey implements Comparable<TagKey> {
 
     public static TagKey of(String tag) {
         return new TagKey(tag.getBytes(UTF_8));
+    }
+
+    /** Returns the key of this tag's staged copy. */
+    TagKey toStagedKey() {
+        byte[] stagedName = new byte[1 + name.length];
+        stagedName[0] = (byte) FIRST_INTERNAL_BYTE;
+        System.arraycopy(name, 0, stagedName, 1, name.length);
+        return new TagKey(stagedName);
+    }
+
+    /** The inverse of {@link #toStagedKey}. */
+    TagKey toLiveKey() {
+        return new TagKey(Arrays.copyOfRange(name, 1, name.length));
     }
 
     boolean isInternal() {

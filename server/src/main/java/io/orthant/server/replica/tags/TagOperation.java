@@ -1,0 +1,48 @@
+package io.orthant.server.replica.tags;
+
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagSet;
+
+/** A change of whole tags in all ranges. */
+public sealed interface TagOperation {
+    TagSet targets();
+
+    /** Makes the result of {@code expression} the members of {@code tag}; unknown tags read as empty. */
+    record Save(String tag, String expression, TagSet sources, boolean readsKnownUsers) implements TagOperation {
+        public static Save parse(String tag, String expression) {
+            Expression parsed = ExpressionParser.parse(expression);
+            return new Save(
+                    tag, expression, TagSet.of(parsed), Plan.compile(parsed).readsKnownUsers());
+        }
+
+        @Override
+        public TagSet targets() {
+            return TagSet.ofName(tag);
+        }
+    }
+
+    /** Empties the named targets and the existing tags of the prefixes, and adds the members that are staged after that. */
+    record Replace(TagSet targets) implements TagOperation {}
+
+    record Drop(TagSet targets) implements TagOperation {}
+
+    /**
+     * Returns whether two attempts of one request may drive this operation together, as when a client hedges. Those of a
+     * replace would mix their inputs, so the later one aborts the earlier.
+     */
+    default boolean isSharable() {
+        return !(this instanceof Replace);
+    }
+
+    /** Returns whether one of the two writes what the other reads or writes, so that they must run in turn. */
+    default boolean conflictsWith(TagOperation other) {
+        return targets().overlaps(other.targets()) || readsResultOf(other) || other.readsResultOf(this);
+    }
+
+    private boolean readsResultOf(TagOperation other) {
+        return this instanceof Save save
+                && (save.sources().overlaps(other.targets()) || (save.readsKnownUsers() && other instanceof Replace));
+    }
+}

@@ -1,0 +1,50 @@
+package io.orthant.server.replica.tags;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log entries of a staged commit, in their order. A step that is repeated or arrives late does no harm, except for
+ * {@link StageMembers}, which relies on the deduplication of writes.
+ */
+public sealed interface TagStep {
+    /** A step that goes to the first range only, which holds the {@link TagOperationRegistry}. */
+    sealed interface RegistryStep extends TagStep {}
+
+    /** The producer ID and sequence that a client gave to its request. */
+    record RequestId(String producerId, long sequence) {}
+
+    /**
+     * Assigns an operation ID and locks the operation's tags. The reply is an {@link Admission}.
+     *
+     * @param attemptId random; the same in each repetition of this step by one coordinator
+     */
+    record Begin(
+            long attemptId,
+            TagOperation operation,
+            @Nullable RequestId requestId) implements RegistryStep {}
+
+    /** Creates the staged copies in a range. The reply to a save is the size of its copy. */
+    record Stage(long operationId, TagOperation operation) implements TagStep {}
+
+    /** Applies an encoded {@code UpdateBatch} of additions to the staged copies of a replace. */
+    record StageMembers(long operationId, byte[] batch) implements TagStep {}
+
+    /** Shows that the operation's coordinator is alive. */
+    record Renew(long operationId) implements RegistryStep {}
+
+    /** Aborts the operation, unless it is decided or has had more than {@code renewalCount} renewals. The reply is a {@link Decision}. */
+    record Expire(long operationId, long renewalCount) implements RegistryStep {}
+
+    /** Commits or aborts the operation, unless it is decided already. The reply is a {@link Decision}. */
+    record Decide(long operationId, boolean commits) implements RegistryStep {}
+
+    /**
+     * Switches a range to the staged copies, or discards them.
+     *
+     * @param completedId see {@link TagVersions}
+     */
+    record Resolve(long operationId, boolean isCommitted, long completedId) implements TagStep {}
+
+    /** Unlocks the tags, once every range has acknowledged {@link Resolve}. */
+    record Finish(long operationId) implements RegistryStep {}
+}
