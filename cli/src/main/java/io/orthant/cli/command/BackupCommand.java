@@ -36,19 +36,23 @@ public final class BackupCommand implements Runnable {
     }
 
     static void runOperation(ConnectionOptions connection, String path, String name, String verb) {
+        BackupSummary summary = sendRequest(connection, path, Map.of("name", name), BackupSummary.class);
+        System.out.printf(
+                Locale.ROOT,
+                "%s backup %s of %s: %,d users, %,d pairs, %,d bytes in %,d files.%n",
+                verb,
+                summary.name(),
+                summary.createdAt(),
+                summary.userCount(),
+                summary.pairCount(),
+                summary.byteCount(),
+                summary.fileCount());
+    }
+
+    static <T> T sendRequest(
+            ConnectionOptions connection, String path, Map<String, Object> body, Class<T> responseType) {
         try (OrthantClient client = connection.connect()) {
-            BackupSummary summary = client.postAsync(path, Map.of("name", name), BackupSummary.class, TIMEOUT)
-                    .join();
-            System.out.printf(
-                    Locale.ROOT,
-                    "%s backup %s of %s: %,d users, %,d pairs, %,d bytes in %,d files.%n",
-                    verb,
-                    summary.name(),
-                    summary.createdAt(),
-                    summary.userCount(),
-                    summary.pairCount(),
-                    summary.byteCount(),
-                    summary.fileCount());
+            return client.postAsync(path, body, responseType, TIMEOUT).join();
         } catch (CompletionException e) {
             throw OrthantException.from(e);
         }

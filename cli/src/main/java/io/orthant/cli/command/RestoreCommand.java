@@ -1,19 +1,50 @@
 package io.orthant.cli.command;
 
+import io.orthant.server.backup.AbandonResult;
+import java.util.Map;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "restore", description = "Load a backup into an empty cluster of any size, and check the counts.")
 public final class RestoreCommand implements Runnable {
-    @Parameters(paramLabel = "NAME", description = "A subdirectory of the nodes' backup directory.")
-    private String name = "";
+    static final class Action {
+        @Parameters(paramLabel = "NAME", description = "A subdirectory of the nodes' backup directory.")
+        private String name = "";
+
+        @Option(
+                names = "--abandon",
+                description = "End a running or interrupted restore, and discard what it has loaded.")
+        private boolean abandonsRestore;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Action action = new Action();
 
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {
-        BackupCommand.runOperation(connection, "/v1/admin/restore", name, "Restored and checked");
+        if (action.abandonsRestore) {
+            abandonRestore();
+        } else {
+            BackupCommand.runOperation(connection, "/v1/admin/restore", action.name, "Restored and checked");
+        }
+    }
+
+    private void abandonRestore() {
+        AbandonResult result =
+                BackupCommand.sendRequest(connection, "/v1/admin/restore/abandon", Map.of(), AbandonResult.class);
+        if (result.equals(AbandonResult.ABANDONED)) {
+            System.out.println("Abandoned the restore and discarded what it had loaded.");
+        } else if (result.equals(AbandonResult.FINISHED)) {
+            System.out.println(
+                    "Finished the restore instead: it was complete, and some ranges were already serving it.");
+        } else {
+            System.out.println("No restore is running or interrupted; nothing was changed.");
+        }
     }
 }

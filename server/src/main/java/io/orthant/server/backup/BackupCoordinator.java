@@ -5,7 +5,6 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
-import io.orthant.server.backup.BackupMessages.AwaitRestoreTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.Task;
@@ -13,15 +12,19 @@ import io.orthant.server.backup.BackupMessages.TaskStatus;
 import io.orthant.server.backup.BackupMessages.VerifyTask;
 import io.orthant.server.backup.BackupMessages.WriteTask;
 import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,20 +52,15 @@ import org.slf4j.LoggerFactory;
  * thread but the event loop may call them.
  */
 public final class BackupCoordinator {
-    /** The error detail of a request for data while {@link #hasUnfinishedRestore}. */
-    public static final String UNFINISHED_RESTORE_DETAIL =
-            "a restore is running or was interrupted, so the data is incomplete; repeat an interrupted restore to finish it";
+    public static final String UNFINISHED_RESTORE_DETAIL = RestoreFence.CLOSED_DETAIL;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
-
-    /** The metadata key of an unfinished restore. Its value is the backup's ID and the prefix of the restore's producers. */
-    private static final String RESTORE_KEY = "restore";
 
     /** Enough for several node failures during one operation. */
     private static final int MAX_ROUND_COUNT = 5;
 
-    /** For each read and metadata change; long enough to outlast an election on a loaded cluster. */
-    static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+    /** For each read and restore step; long enough to outlast an election on a loaded cluster. */
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
     private static final int TAG_PAGE_SIZE = 4096;
 
@@ -71,11 +69,11 @@ public final class BackupCoordinator {
 
     private final Environment environment;
     private final ClusterView view;
-    private final ClusterAdmin admin;
     private final QueryCoordinator queries;
     private final @Nullable Path root;
     private final TaskClient tasks;
     private final BackupWorker worker;
+    private final RestoreProtocol restores;
 
     /** @param backupDirectory the only directory that is accessed; null disables backups */
     public BackupCoordinator(
@@ -88,12 +86,11 @@ public final class BackupCoordinator {
             @Nullable Path backupDirectory) {
         this.environment = environment;
         this.view = view;
-        this.admin = admin;
         this.queries = queries;
         this.root = backupDirectory;
         tasks = new TaskClient(environment, transport);
-        worker = new BackupWorker(
-                environment, transport, queries, writes, admin, this::hasUnfinishedRestore, backupDirectory);
+        worker = new BackupWorker(environment, transport, queries, writes, admin, backupDirectory);
+        restores = new RestoreProtocol(environment, queries, writes, STEP_TIMEOUT);
     }
 
     /** Registers the message handlers. Only the event loop may call it. */
@@ -130,71 +127,39 @@ public final class BackupCoordinator {
         });
     }
 
-    /** Returns whether this node knows of a restore that has not succeeded. It does not block. */
-    public boolean hasUnfinishedRestore() {
-        return view.getMetadata().containsKey(RESTORE_KEY);
-    }
-
     /** Checks the manifest, and the checksum and content of every file. */
     public BackupSummary verifyBackup(String name) {
         BackupDirectory directory = new BackupDirectory(root, name);
-        return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
-            Manifest manifest = directory.readManifest();
-            processFiles(name, manifest, VerifyTask::new);
-            return manifest.createSummary(name);
-        });
+        return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> verifyFiles(name, directory.readManifest()));
     }
 
     /**
      * Verifies a backup, loads it into this cluster, which must be empty, and compares the cluster's counts with the
-     * manifest. Repeating an interrupted restore resumes it.
+     * manifest. It supersedes a restore that is running or was interrupted.
      */
     public BackupSummary restoreBackup(String name) {
         BackupDirectory directory = new BackupDirectory(root, name);
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
-            String unfinishedId = view.getMetadata().getOrDefault(RESTORE_KEY, "");
-            boolean isResumed = unfinishedId.startsWith(manifest.backupId() + "/");
-            if (!isResumed) {
-                checkClusterIsEmpty();
-            }
-            processFiles(name, manifest, VerifyTask::new);
-            String restoreId = isResumed ? unfinishedId : manifest.backupId() + "/" + UUID.randomUUID();
-            admin.putMetadata(RESTORE_KEY, restoreId, STEP_TIMEOUT).join();
-            awaitClosedGates(name);
-            processFiles(name, manifest, file -> new RestoreTask(file, restoreId + "/" + file.fromId()));
-            ContentCounts restored = countContent();
-            if (!restored.equals(manifest.sumCounts())) {
-                throw new OrthantException(
-                        ErrorCode.CONFLICT,
-                        "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
-                                + manifest.sumCounts() + "; stop all writers and restore into a new cluster");
-            }
-            admin.putMetadata(RESTORE_KEY, null, STEP_TIMEOUT).join();
+            restores.restoreBackup(new StoredBackup(name, manifest)).join();
             return manifest.createSummary(name);
         });
     }
 
-    /** Waits until no reachable node serves data, so that none answers from a part of the backup. */
-    private void awaitClosedGates(String name) throws IOException {
-        Map<String, CompletableFuture<TaskStatus>> results = new LinkedHashMap<>();
-        for (NodeInfo node : view.getNodes()) {
-            if (node.state().isRunning()) {
-                results.put(node.nodeId(), tasks.runTask(node.nodeId(), name, new AwaitRestoreTask()));
-            }
-        }
-        for (Map.Entry<String, CompletableFuture<TaskStatus>> result : results.entrySet()) {
-            TaskStatus status = result.getValue().join();
-            if (status.state() == State.FAILED) {
-                throw new IOException("node " + result.getKey() + ": " + status.error());
-            }
-        }
+    /** See {@link RestoreProtocol#abandonRestore}. It needs no backup directory, and does not block. */
+    public CompletableFuture<AbandonResult> abandonRestore() {
+        return restores.abandonRestore();
     }
 
     private List<Assignment> assignWrites(IdInterval interval) {
         return queries.pinRanges(getReadOptions(interval)).join().stream()
                 .map(pin -> new Assignment(pin.nodeId(), pin.interval(), new WriteTask(pin)))
                 .toList();
+    }
+
+    private BackupSummary verifyFiles(String name, Manifest manifest) throws IOException {
+        processFiles(name, manifest, VerifyTask::new);
+        return manifest.createSummary(name);
     }
 
     /** Spreads one task per file over the running nodes, avoiding those whose tasks were interrupted. */
@@ -259,20 +224,8 @@ public final class BackupCoordinator {
         return files;
     }
 
-    private void checkClusterIsEmpty() {
-        ReadOptions options = getReadOptions(IdInterval.ALL);
-        long userCount = queries.count("ALL", options).join().count();
-        if (userCount > 0
-                || !queries.listTags("", null, 1, options).join().tags().isEmpty()) {
-            throw new OrthantException(
-                    ErrorCode.CONFLICT,
-                    "a restore needs an empty cluster, and this one has "
-                            + (userCount > 0 ? userCount + " known users" : "tags") + "; nothing was changed");
-        }
-    }
-
     private ContentCounts countContent() {
-        ReadOptions options = getReadOptions(IdInterval.ALL);
+        ReadOptions options = new ReadOptions(IdInterval.ALL, true, STEP_TIMEOUT.toMillis(), true);
         ContentCounts counts =
                 new ContentCounts(queries.count("ALL", options).join().count(), 0, 0);
         String fromTag = null;
@@ -296,6 +249,48 @@ public final class BackupCoordinator {
             directory.deleteDirectory();
         } catch (IOException e) {
             LOGGER.warn("Could not delete the incomplete backup {}", name, e);
+        }
+    }
+
+    private final class StoredBackup implements RestoreProtocol.Source {
+        private final String name;
+        private final Manifest manifest;
+
+        StoredBackup(String name, Manifest manifest) {
+            this.name = name;
+            this.manifest = manifest;
+        }
+
+        @Override
+        public long getBackupHash() {
+            return ByteBuffer.wrap(
+                            Checksums.createSha256().digest(manifest.backupId().getBytes(StandardCharsets.UTF_8)))
+                    .getLong();
+        }
+
+        @Override
+        public CompletableFuture<?> verifyBackup() {
+            return runOnOwnThread(() -> verifyFiles(name, manifest));
+        }
+
+        @Override
+        public CompletableFuture<?> loadBackup(long epoch) {
+            return runOnOwnThread(() -> {
+                processFiles(name, manifest, file -> new RestoreTask(file, epoch));
+                ContentCounts restored = countContent();
+                if (!restored.equals(manifest.sumCounts())) {
+                    throw new OrthantException(
+                            ErrorCode.CONFLICT,
+                            "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
+                                    + manifest.sumCounts() + "; repeat the restore or abandon it");
+                }
+                return manifest.createSummary(name);
+            });
+        }
+
+        private CompletableFuture<BackupSummary> runOnOwnThread(BackupOperation operation) {
+            return CompletableFuture.supplyAsync(
+                    () -> translateFailures(name, ErrorCode.INVALID_REQUEST, operation), Thread::startVirtualThread);
         }
     }
 

@@ -14,19 +14,16 @@ public final class BackupMessages {
     /** Starts a task, or asks for its status. A node abandons a task that is no longer asked for. */
     public record TaskRequest(long taskId, String backupName, Task task) {}
 
-    /** The work of one node, usually on one file. */
+    /** The work of one node on one file. */
     public sealed interface Task {}
-
-    /** Ends once the receiving node knows of the restore, and thus refuses requests for data. */
-    public record AwaitRestoreTask() implements Task {}
 
     /** Writes the version that a fresh read has pinned on the receiving node. */
     public record WriteTask(PinnedRange pin) implements Task {}
 
     public record VerifyTask(FileEntry file) implements Task {}
 
-    /** @param producerId the same for every attempt on this file, which fences an earlier attempt that still runs */
-    public record RestoreTask(FileEntry file, String producerId) implements Task {}
+    /** @param epoch that of the restore, which has closed all ranges */
+    public record RestoreTask(FileEntry file, long epoch) implements Task {}
 
     /** The state of a task. */
     public enum State {

@@ -5,7 +5,6 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.backup.BackupMessages.AwaitRestoreTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.TaskRequest;
@@ -15,9 +14,9 @@ import io.orthant.server.backup.BackupMessages.WriteTask;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
-import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.ingest.DenseRegions;
 import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
@@ -32,9 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +52,6 @@ final class BackupWorker {
     private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Environment environment;
-    private final BooleanSupplier hasUnfinishedRestore;
     private final Transport transport;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
@@ -88,9 +84,7 @@ final class BackupWorker {
             QueryCoordinator queries,
             WriteCoordinator writes,
             ClusterAdmin admin,
-            BooleanSupplier hasUnfinishedRestore,
             @Nullable Path root) {
-        this.hasUnfinishedRestore = hasUnfinishedRestore;
         this.environment = environment;
         this.transport = transport;
         this.queries = queries;
@@ -162,10 +156,6 @@ final class BackupWorker {
                     yield task.file();
                 }
                 case RestoreTask task -> restoreFile(directory, task, execution);
-                case AwaitRestoreTask _ -> {
-                    awaitRestore(execution);
-                    yield null;
-                }
             };
             return new TaskStatus(taskId, State.DONE, file, "");
         } catch (CancellationException e) {
@@ -200,44 +190,28 @@ final class BackupWorker {
         return RangeFile.writeFile(directory, fileName, version, interval, _ -> execution.checkNotAbandoned());
     }
 
-    private void awaitRestore(Execution execution) throws IOException {
-        long deadlineNanos = environment.loop().getNanoTime() + BackupCoordinator.STEP_TIMEOUT.toNanos();
-        while (!hasUnfinishedRestore.getAsBoolean()) {
-            execution.checkNotAbandoned();
-            if (environment.loop().getNanoTime() - deadlineNanos > 0) {
-                throw new IOException("it does not receive the cluster's metadata, and would serve partial data");
-            }
-            LockSupport.parkNanos(POLL_PERIOD_NANOS);
-        }
-    }
-
     private FileEntry restoreFile(BackupDirectory directory, RestoreTask task, Execution execution) throws IOException {
         DenseRegions regions = new DenseRegions();
         RangeFile.readFile(directory, task.file(), regions::addBatch);
         regions.announceRegions(admin);
-        AtomicLong sequence = new AtomicLong();
         RangeFile.readFile(directory, task.file(), batch -> {
-            WriteOptions options = new WriteOptions(task.producerId(), sequence.incrementAndGet(), WRITE_TIMEOUT);
             do {
                 execution.checkNotAbandoned();
-            } while (!tryWriteBatch(batch, options));
+            } while (!tryWriteBatch(batch, task.epoch()));
         });
         return task.file();
     }
 
-    private boolean tryWriteBatch(UpdateBatch batch, WriteOptions options) {
+    private boolean tryWriteBatch(UpdateBatch batch, long epoch) {
         try {
-            writes.update(batch, options).join();
+            writes.applyRestoreStep(epoch, new RestoreStep.Load(batch.getBytes()), WRITE_TIMEOUT)
+                    .join();
             return true;
         } catch (CompletionException e) {
             OrthantException failure = OrthantException.from(e);
             if (failure.getCode() == ErrorCode.OVERLOADED) {
                 LockSupport.parkNanos(POLL_PERIOD_NANOS);
                 return false;
-            }
-            if (failure.getCode() == ErrorCode.CONFLICT) {
-                // An earlier attempt sent a later batch, so this one was acknowledged.
-                return true;
             }
             throw failure;
         }

@@ -28,7 +28,7 @@ import java.util.List;
  * that rebuild the known users and every tag, then a length of 0. It holds logical content, not segment files, so it
  * restores into any range bounds and contains no deleted data.
  */
-final class RangeFile {
+public final class RangeFile {
     /** "ORBKUP" and version 1. */
     private static final long MAGIC = 0x4F52_424B_5550_0001L;
 
@@ -43,7 +43,7 @@ final class RangeFile {
     private static final int TAG_PAGE_SIZE = 4096;
 
     /** Receives each batch of a file; it may throw to abandon the file. */
-    interface BatchHandler {
+    public interface BatchHandler {
         void handleBatch(UpdateBatch batch) throws IOException;
     }
 
@@ -59,6 +59,12 @@ final class RangeFile {
         this.output = output;
     }
 
+    /** Passes the content of {@code version} inside {@code interval} to {@code output}. */
+    public static ContentCounts encodeBatches(RangeVersion version, IdInterval interval, BatchHandler output)
+            throws IOException {
+        return new RangeFile(version, interval, output).writeBatches();
+    }
+
     /** Writes and syncs the content of {@code version} inside {@code interval}. */
     static FileEntry writeFile(
             BackupDirectory directory,
@@ -72,12 +78,11 @@ final class RangeFile {
             DataOutputStream output =
                     new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), digest));
             output.writeLong(MAGIC);
-            ContentCounts counts = new RangeFile(version, interval, batch -> {
-                        observer.handleBatch(batch);
-                        output.writeInt(batch.getBytes().length);
-                        output.write(batch.getBytes());
-                    })
-                    .writeBatches();
+            ContentCounts counts = encodeBatches(version, interval, batch -> {
+                observer.handleBatch(batch);
+                output.writeInt(batch.getBytes().length);
+                output.write(batch.getBytes());
+            });
             version.verifyFiles();
             output.writeInt(0);
             channel.force(true);

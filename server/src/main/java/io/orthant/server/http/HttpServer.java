@@ -20,7 +20,6 @@ import io.orthant.server.http.endpoint.ClusterEndpoints;
 import io.orthant.server.http.endpoint.ConsoleEndpoints;
 import io.orthant.server.http.endpoint.MonitoringEndpoints;
 import io.orthant.server.http.endpoint.QueryEndpoints;
-import io.orthant.server.http.endpoint.RestoreGate;
 import io.orthant.server.http.endpoint.TokenEndpoints;
 import io.orthant.server.http.endpoint.WriteEndpoints;
 import io.orthant.server.http.exchange.AccessControl;
@@ -106,16 +105,12 @@ public final class HttpServer implements AutoCloseable {
     /** Returns everything that a node serves. */
     public static List<Endpoint> listEndpoints(
             NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
-        RestoreGate gate = new RestoreGate(services.backups());
         return Stream.of(
-                        gate.guardEndpoints(new QueryEndpoints(services.queries(), services.writes(), services.view())
-                                .listEndpoints()),
-                        gate.guardEndpoints(
-                                new WriteEndpoints(services.writes(), services.queries(), services.importer())
-                                        .listEndpoints()),
+                        new QueryEndpoints(services.queries(), services.writes(), services.view()).listEndpoints(),
+                        new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
                         new TokenEndpoints(tokens).listEndpoints(),
-                        BackupEndpoints.listEndpoints(services.backups(), gate),
+                        BackupEndpoints.listEndpoints(services.backups()),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)

@@ -5,11 +5,44 @@ import org.jspecify.annotations.Nullable;
 /** A change that a client can propose to a range. */
 public sealed interface Operation {
     /** Applies an encoded {@code UpdateBatch}, whose IDs all lie inside the range. */
-    record Update(byte[] batch) implements Operation {}
+    record Update(byte[] batch) implements Operation {
+        @Override
+        public byte[] findBatch() {
+            return batch;
+        }
+
+        @Override
+        public Operation withBatch(byte[] newBatch) {
+            return new Update(newBatch);
+        }
+    }
 
     /** Replaces the members of {@code tag} with the result of {@code expression}; unknown tags read as empty. */
     record SaveTag(String tag, String expression) implements Operation {}
 
     /** Sets a metadata value of the system range, or removes it if {@code value} is null. */
     record PutMetadata(String key, @Nullable String value) implements Operation {}
+
+    /** A step of a restore. The {@link RestoreFence} orders it by {@code epoch}, so its producer is not recorded. */
+    record Restore(long epoch, RestoreStep step) implements Operation {
+        @Override
+        public byte @Nullable [] findBatch() {
+            return step instanceof RestoreStep.Load load ? load.batch() : null;
+        }
+
+        @Override
+        public Operation withBatch(byte[] newBatch) {
+            return new Restore(epoch, new RestoreStep.Load(newBatch));
+        }
+    }
+
+    /** Returns the encoded {@code UpdateBatch} of this operation, or null if every range gets the whole operation. */
+    default byte @Nullable [] findBatch() {
+        return null;
+    }
+
+    /** Returns this operation with a part of the batch that {@link #findBatch} returned. */
+    default Operation withBatch(byte[] newBatch) {
+        throw new IllegalStateException(this + " has no batch");
+    }
 }

@@ -15,5 +15,7 @@ public enum Outcome {
     /** The replica lost its leadership after appending the entry, which may or may not commit. */
     UNKNOWN,
     /** Not applied: the producer is new, and the range or its leader cannot remember another until one expires. */
-    PRODUCER_LIMIT
+    PRODUCER_LIMIT,
+    /** Not applied: a restore has closed the range. */
+    FENCED
 }

@@ -52,10 +52,11 @@ final class Proposer {
 
     void proposeWrite(Write write, WriteCallback callback) {
         int maxProducerCount = ProducerTable.getMaxProducerCount(write);
-        Outcome producerRefusal =
-                memory.admitsNewProducer(maxProducerCount) || write.operation() instanceof Operation.PutMetadata
-                        ? null
-                        : replica.getApplier().checkKnownProducer(write.producerId());
+        Outcome producerRefusal = memory.admitsNewProducer(maxProducerCount)
+                        || write.operation() instanceof Operation.PutMetadata
+                        || write.operation() instanceof Operation.Restore
+                ? null
+                : replica.getApplier().checkKnownProducer(write.producerId());
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = replica.getDescriptor().interval();
@@ -146,11 +147,15 @@ final class Proposer {
         if (write.operation() instanceof Operation.PutMetadata) {
             return true;
         }
-        if (write.operation() instanceof Operation.Update(byte[] batch)) {
+        byte[] batch = write.operation().findBatch();
+        if (batch != null) {
             RaftLog log = replica.getRaft().getLog();
             long unappliedBytes = log.getBytesBetween(replica.getAppliedIndex(), log.getLastIndex());
             return unappliedBytes <= memory.getUnappliedLimit() * (batch.length > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
                     && memory.tryReserve(batch.length);
+        }
+        if (write.operation() instanceof Operation.Restore) {
+            return true;
         }
         // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
         return lastSaveIndex <= replica.getAppliedIndex() && memory.tryReserve(1, true);

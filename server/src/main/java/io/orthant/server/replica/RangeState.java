@@ -32,9 +32,9 @@ final class RangeState {
     private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
     private static final Result DONE = new Result.Completed(Outcome.DONE, 0);
 
-    private final RangeStore store;
     private final ProducerTable producers;
     private final WriteSampler writeSampler = new WriteSampler();
+    private RangeStore store;
     private RangeDescriptor descriptor;
     private Map<String, String> metadata;
     private long index;
@@ -125,6 +125,12 @@ final class RangeState {
         if (!write.interval().equals(descriptor.interval())) {
             return new Result.Completed(Outcome.WRONG_RANGE, 0);
         }
+        if (write.operation() instanceof Operation.Restore(long epoch, RestoreStep step)) {
+            return applyRestoreStep(epoch, step);
+        }
+        if (RestoreFence.isClosed(metadata)) {
+            return new Result.Completed(Outcome.FENCED, 0);
+        }
         int order = producers.compareSequence(write.producerId(), write.sequence());
         if (order < 0) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
@@ -137,7 +143,7 @@ final class RangeState {
         }
         // Counted anew for a duplicate too: a remembered count would be wrong after a split.
         return write.operation() instanceof Operation.SaveTag save
-                ? new Result.Completed(Outcome.DONE, countTag(save.tag()))
+                ? new Result.Completed(Outcome.DONE, countUsers(new Expression.Tag(save.tag())))
                 : DONE;
     }
 
@@ -150,6 +156,7 @@ final class RangeState {
             }
             case Operation.SaveTag(String tag, String expression) ->
                 store.saveTag(tag, Plan.compile(ExpressionParser.parse(expression)));
+            case Operation.Restore _ -> throw new IllegalArgumentException("a restore step has no sequence");
             case Operation.PutMetadata put -> {
                 Map<String, String> changed = new TreeMap<>(metadata);
                 changed.compute(put.key(), (_, _) -> put.value());
@@ -158,9 +165,32 @@ final class RangeState {
         }
     }
 
-    private long countTag(String tag) {
+    private Result applyRestoreStep(long epoch, RestoreStep step) {
+        RestoreFence fence = RestoreFence.fromMetadata(metadata);
+        if (!fence.admitsStep(epoch, step)) {
+            return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
+        }
+        if (step instanceof RestoreStep.Close && fence.isOpen() && hasData()) {
+            return new Result.Completed(Outcome.DONE, 1);
+        }
+        RestoreFence next = fence.applyStep(epoch, step);
+        if (fence.discardsData(next)) {
+            store = RangeStore.open(descriptor.interval(), List.of());
+        }
+        if (step instanceof RestoreStep.Load(byte[] batch)) {
+            store.apply(UpdateBatch.wrap(batch));
+        }
+        metadata = next.mergeInto(metadata);
+        return DONE;
+    }
+
+    private boolean hasData() {
+        return store.getVersion().hasTagWithPrefix("") || countUsers(new Expression.All()) > 0;
+    }
+
+    private long countUsers(Expression expression) {
         return Evaluator.getForCurrentThread()
-                .count(Plan.compile(new Expression.Tag(tag)), store.getVersion(), descriptor.interval());
+                .count(Plan.compile(expression), store.getVersion(), descriptor.interval());
     }
 
     private Result split(long atId) {

@@ -8,7 +8,6 @@ import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.Update;
-import io.orthant.server.backup.BackupCoordinator;
 import io.orthant.server.backup.BackupSummary;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,50 +78,15 @@ class BackupTest {
         }
     }
 
-    @Test
-    void refusesDataRequestsAfterAnInterruptedRestore() throws IOException {
-        try (LocalCluster cluster = startCluster("cluster", 1);
-                OrthantClient client = cluster.createClientBuilder().build()) {
-            client.update(List.of(Update.add("a", 1)));
-            post(client, "backup", "first");
-            client.dropTag("a");
-            client.deleteUsers(1);
-            // The backup's ID is part of the restore's producer IDs, so this one passes verification and fails the
-            // first write.
-            Path manifest = directory.resolve("backups/first/manifest.json");
-            Files.writeString(
-                    manifest,
-                    Files.readString(manifest).replace("\"backup_id\" : \"", "\"backup_id\" : \"" + "x".repeat(300)));
-            assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("producer_id");
-        }
-
-        Duration timeout = Duration.ofMillis(200);
-        try (LocalCluster cluster = startCluster("cluster", 1);
-                OrthantClient client = cluster.createClientBuilder()
-                        .retries(false)
-                        .queryTimeout(timeout)
-                        .writeTimeout(timeout)
-                        .build()) {
-            String detail = BackupCoordinator.UNFINISHED_RESTORE_DETAIL;
-            assertThatThrownBy(() -> client.count("ALL")).hasMessage("range_unavailable: " + detail);
-            assertThatThrownBy(() -> client.update(List.of(Update.add("a", 1)))).hasMessageContaining(detail);
-            assertThatThrownBy(
-                            () -> client.post("/v1/admin/backup", Map.of("name", "second", "timeout_ms", 1), Map.class))
-                    .hasMessageContaining(detail);
-        }
-    }
-
     private static void checkNoNodeServesPartialData(LocalCluster cluster, CompletableFuture<?> restore, long userCount)
             throws IOException {
         List<OrthantClient> clients = new ArrayList<>();
         try {
             for (String url : cluster.getUrls()) {
-                // The timeout is too short for a count to span the start of the restore and its first write.
                 clients.add(cluster.createClientBuilder()
                         .urls(url)
                         .discovery(false)
                         .retries(false)
-                        .queryTimeout(Duration.ofMillis(20))
                         .build());
             }
             for (int index = 0; !restore.isDone(); index++) {

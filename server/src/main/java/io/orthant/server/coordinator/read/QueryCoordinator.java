@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read;
 
 import io.micrometer.core.instrument.Counter;
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -28,6 +29,7 @@ import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
@@ -237,6 +239,16 @@ public final class QueryCoordinator {
                                     tile.evaluation().appliedIndex()))
                             .toList());
         });
+    }
+
+    /** Returns the fence of every range, each from a fresh version. */
+    public CompletableFuture<List<RestoreFence>> readRestoreFences(long timeoutMillis) {
+        Job job = new Job(Job.Kind.READ_FENCE, List.of(), 0, Job.NO_PIN);
+        return submitRequest(
+                new ReadOptions(IdInterval.ALL, true, timeoutMillis, true),
+                false,
+                context ->
+                        context.runJob(job, IdInterval.ALL, Query.Mode.ITEMIZED).thenApply(RestoreCheck::listFences));
     }
 
     /** Returns a version that is pinned on this node, or null if the pin is gone. Only the event loop may call it. */

@@ -56,11 +56,14 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
     /** Returns the complete result of {@code job}, or fails. */
     CompletableFuture<JobResult> runJob(Job job, IdInterval interval, Query.Mode mode) {
         return tryJob(job, interval, mode).thenApply(result -> {
-            if (result.status() == JobResult.Status.COMPLETE) {
+            OrthantException failure = result.status() == JobResult.Status.COMPLETE
+                    ? RestoreCheck.findFailure(result, options, services.view())
+                    : createFailure(result);
+            if (failure == null) {
                 return result;
             }
             releasePin(job.pinId(), result.tiles());
-            throw createFailure(result);
+            throw failure;
         });
     }
 

@@ -7,10 +7,16 @@ import java.util.concurrent.TimeUnit;
  * The options of every query.
  *
  * @param timeoutMillis limits the whole query; for an export, the wait for each range
+ * @param ignoresRestoreFence lets a restore read the ranges that it has closed
  */
-public record ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis) {
+public record ReadOptions(
+        IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+    public ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis) {
+        this(interval, allowsUnknownTags, timeoutMillis, false);
+    }
 
     long getTimeoutNanos() {
         return TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS));

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.RestoreStep;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory of the requests that a node coordinates. Any thread may call it. */
@@ -29,7 +30,8 @@ final class WriteBudget {
         return switch (operation) {
             case Operation.Update update -> update.batch().length;
             case Operation.SaveTag save -> save.expression().length();
-            case Operation.PutMetadata _ -> 0;
+            case Operation.Restore(long _, RestoreStep.Load load) -> load.batch().length;
+            case Operation.PutMetadata _, Operation.Restore _ -> 0;
         };
     }
 
@@ -39,7 +41,8 @@ final class WriteBudget {
      */
     static long computeCharge(Operation operation) {
         long charge = (long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES;
-        if (operation instanceof Operation.Update(byte[] batch) && batch.length > BULK_BYTES) {
+        byte[] batch = operation.findBatch();
+        if (batch != null && batch.length > BULK_BYTES) {
             charge += (long) UpdateBatch.wrap(batch).countDistinctChunks() * WriteCoordinator.HEAP_BYTES_PER_CHUNK;
         }
         return charge;

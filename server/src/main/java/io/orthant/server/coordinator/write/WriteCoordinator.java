@@ -11,9 +11,11 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.replica.Write;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -107,6 +109,14 @@ public final class WriteCoordinator {
      */
     public CompletableFuture<Long> saveTag(String tag, String expression, WriteOptions options) {
         return submit(new Operation.SaveTag(tag, expression), IdInterval.ALL, options);
+    }
+
+    /**
+     * Applies {@code step} to every range that it concerns, and returns the sum of their counts. Fails with {@code conflict}
+     * if {@code epoch} is superseded or has ended.
+     */
+    public CompletableFuture<Long> applyRestoreStep(long epoch, RestoreStep step, Duration timeout) {
+        return submit(new Operation.Restore(epoch, step), IdInterval.ALL, WriteOptions.withTimeout(timeout));
     }
 
     /** Returns the first ID of each known range, ascending. Ranges never merge, so these stay bounds for good. */

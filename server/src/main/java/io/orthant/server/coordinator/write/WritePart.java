@@ -67,11 +67,12 @@ final class WritePart {
     @Nullable
     Operation[] cutOperation(long[] firstIds) {
         @Nullable Operation[] pieces = new Operation[firstIds.length];
-        if (operation instanceof Operation.Update(byte[] bytes)) {
+        byte[] bytes = operation.findBatch();
+        if (bytes != null) {
             @Nullable UpdateBatch[] batches = UpdateBatch.wrap(bytes).partition(firstIds);
             for (int index = 0; index < pieces.length; index++) {
                 UpdateBatch batch = batches[index];
-                pieces[index] = batch == null ? null : new Operation.Update(batch.getBytes());
+                pieces[index] = batch == null ? null : operation.withBatch(batch.getBytes());
             }
         } else {
             Arrays.fill(pieces, operation);

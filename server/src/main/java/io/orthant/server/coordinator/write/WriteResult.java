@@ -5,6 +5,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.replica.Write;
 import java.util.List;
 
@@ -23,7 +24,9 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         BUSY,
         TIMEOUT,
         STALE_SEQUENCE,
-        PRODUCER_LIMIT
+        PRODUCER_LIMIT,
+        /** A restore has closed the range. */
+        FENCED
     }
 
     /** @param mayApply false only if every attempt was certainly not sent or was refused */
@@ -74,6 +77,10 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
                             + " per range, and a sixth of the heap per node; reuse a producer_id, or send none."
                             + " Refused for IDs " + location,
                     failedRanges);
+        }
+        if (hasCause(Cause.FENCED)) {
+            // Not a conflict, which tells a producer that its request is already applied.
+            return new OrthantException(ErrorCode.RANGE_UNAVAILABLE, RestoreFence.CLOSED_DETAIL, failedRanges);
         }
         return hasCause(Cause.UNAVAILABLE)
                 ? new OrthantException(

@@ -89,10 +89,12 @@ final class WriteService {
             if (write.interval().isEmpty()) {
                 throw new IllegalArgumentException("the interval is empty");
             }
-            switch (write.operation()) {
-                case Operation.Update update -> UpdateBatch.wrap(update.batch()).checkStructure(write.interval());
-                case Operation.SaveTag _ -> {}
-                case Operation.PutMetadata _ -> throw new IllegalArgumentException("a data range has no metadata");
+            if (write.operation() instanceof Operation.PutMetadata) {
+                throw new IllegalArgumentException("only the system range takes PutMetadata");
+            }
+            byte[] batch = write.operation().findBatch();
+            if (batch != null) {
+                UpdateBatch.wrap(batch).checkStructure(write.interval());
             }
             return true;
         } catch (IllegalArgumentException e) {

@@ -12,11 +12,12 @@ import java.util.function.Function;
 public final class BackupEndpoints {
     private BackupEndpoints() {}
 
-    public static List<Endpoint> listEndpoints(BackupCoordinator backups, RestoreGate gate) {
+    public static List<Endpoint> listEndpoints(BackupCoordinator backups) {
         return List.of(
-                gate.guardEndpoint(createCommand("backup", backups::createBackup)),
+                createCommand("backup", backups::createBackup),
                 createCommand("backup/verify", backups::verifyBackup),
-                createCommand("restore", backups::restoreBackup));
+                createCommand("restore", backups::restoreBackup),
+                ClusterEndpoints.createCommand("restore/abandon", (_, _) -> backups.abandonRestore()));
     }
 
     private static Endpoint createCommand(String name, Function<String, BackupSummary> operation) {

@@ -81,10 +81,6 @@ public record Endpoint(
         return new Endpoint(HttpMethod.GET, path, role, Input.NONE, List.of(), execution, handler);
     }
 
-    public Endpoint withHandler(Handler otherHandler) {
-        return new Endpoint(method, path, role, input, fields, execution, otherHandler);
-    }
-
     public String getName() {
         return method + " " + path;
     }

@@ -14,6 +14,7 @@ import java.util.List;
  * @param missingOperands the words of a bit set over the jobs' concatenated operands: those that the version lacks
  *     or that were not looked up
  * @param costNanos the worker time that it took, divided by the number of workers
+ * @param restoreVersion see {@link RestoreVersions}
  */
 public record Evaluation(
         RangeDescriptor descriptor,
@@ -23,11 +24,20 @@ public record Evaluation(
         long[] values,
         long[] missingOperands,
         List<String> tagNames,
-        long costNanos) {
+        long costNanos,
+        long restoreVersion) {
     /** Returns a copy with the values of one job, and without operands and tag names. */
     public Evaluation selectValues(int offset, int valueCount) {
         long[] selected = Arrays.copyOfRange(values, offset, offset + valueCount);
         return new Evaluation(
-                descriptor, interval, appliedIndex, leaderTerm, selected, new long[0], List.of(), costNanos);
+                descriptor,
+                interval,
+                appliedIndex,
+                leaderTerm,
+                selected,
+                new long[0],
+                List.of(),
+                costNanos,
+                restoreVersion);
     }
 }

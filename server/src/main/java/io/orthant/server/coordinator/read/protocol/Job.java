@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
+import io.orthant.server.replica.RestoreFence;
 import java.util.List;
 
 /**
@@ -22,13 +23,16 @@ public record Job(Kind kind, List<String> arguments, int operandCount, long pinI
         /** The names of tags that resemble the only argument, a tag name. */
         SUGGEST_TAGS,
         /** One value: the heap that saving the only expression as a tag would take. */
-        MEASURE_SAVE
+        MEASURE_SAVE,
+        /** The values of the range's {@link RestoreFence}. */
+        READ_FENCE
     }
 
     public int getValueCount() {
         return switch (kind) {
             case COUNT, MEASURE_SAVE -> arguments.size();
             case OVERLAP -> arguments.size() * arguments.size();
+            case READ_FENCE -> RestoreFence.getValueCount();
             case CHECK_TAGS, SUGGEST_TAGS -> 0;
         };
     }

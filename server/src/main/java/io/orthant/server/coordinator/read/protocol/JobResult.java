@@ -13,9 +13,15 @@ import java.util.stream.Stream;
  * @param missingOperands the words of a bit set: the operands that no range with an accepted evaluation knows
  * @param unavailableIntervals the ranges without a majority, clipped to the scope
  * @param tiles the accepted evaluations in ascending order, if the query asked for them
+ * @param restoreVersion see {@link RestoreVersions}
  */
 public record JobResult(
-        Status status, long[] values, long[] missingOperands, List<IdInterval> unavailableIntervals, List<Tile> tiles) {
+        Status status,
+        long[] values,
+        long[] missingOperands,
+        List<IdInterval> unavailableIntervals,
+        List<Tile> tiles,
+        long restoreVersion) {
 
     /** In ascending order of precedence when the results of several scopes are merged. */
     public enum Status {
@@ -28,7 +34,13 @@ public record JobResult(
     public static JobResult ofNoRange(Job job, Status status) {
         BitSet operands = new BitSet();
         operands.set(0, job.operandCount());
-        return new JobResult(status, new long[job.getValueCount()], operands.toLongArray(), List.of(), List.of());
+        return new JobResult(
+                status,
+                new long[job.getValueCount()],
+                operands.toLongArray(),
+                List.of(),
+                List.of(),
+                RestoreVersions.NO_RANGE);
     }
 
     /** Returns the result over the union of two disjoint scopes. */
@@ -52,6 +64,12 @@ public record JobResult(
                     .sorted(Comparator.comparingLong(tile -> tile.getInterval().firstId()))
                     .toList();
         }
-        return new JobResult(mergedStatus, sums, missing.toLongArray(), unavailable, mergedTiles);
+        return new JobResult(
+                mergedStatus,
+                sums,
+                missing.toLongArray(),
+                unavailable,
+                mergedTiles,
+                RestoreVersions.merge(restoreVersion, other.restoreVersion));
     }
 }

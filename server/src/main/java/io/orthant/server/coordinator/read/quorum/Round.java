@@ -7,6 +7,7 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.placement.Route;
 import io.orthant.server.replica.RangeDescriptor;
@@ -326,7 +327,10 @@ final class Round {
         }
         long[] sums = new long[valueCount];
         BitSet missing = findMissingOperands();
+        long restoreVersion = RestoreVersions.NO_RANGE;
         for (Tile tile : tiling.getTiles()) {
+            restoreVersion =
+                    RestoreVersions.merge(restoreVersion, tile.evaluation().restoreVersion());
             long[] values = tile.evaluation().values();
             for (int index = 0; index < valueCount; index++) {
                 sums[index] += values[index];
@@ -343,7 +347,7 @@ final class Round {
             List<Tile> jobTiles = batch.getMode() == Query.Mode.SHARED_BULK
                     ? selectValues(tiles, valueOffset, job.getValueCount())
                     : tiles;
-            results.add(new JobResult(status, values, missingOperands, unavailable, jobTiles));
+            results.add(new JobResult(status, values, missingOperands, unavailable, jobTiles, restoreVersion));
             valueOffset += job.getValueCount();
             operandOffset += job.operandCount();
         }

@@ -7,7 +7,9 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
+import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.RestoreFence;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -77,6 +79,10 @@ final class CompiledJobs {
                 case MEASURE_SAVE ->
                     values[valueIndex] =
                             SaveCost.estimateHeapBytes(compiled.plans().getFirst(), version, interval);
+                case READ_FENCE -> {
+                    long[] fence = RestoreFence.fromMetadata(view.metadata()).toValues();
+                    System.arraycopy(fence, 0, values, valueIndex, fence.length);
+                }
                 case CHECK_TAGS -> {}
             }
             valueIndex += compiled.job().getValueCount();
@@ -102,6 +108,7 @@ final class CompiledJobs {
                 values,
                 missingOperands.toLongArray(),
                 tagNames,
-                costPerPlanNanos * countPlans.size());
+                costPerPlanNanos * countPlans.size(),
+                RestoreVersions.readVersion(view.metadata()));
     }
 }

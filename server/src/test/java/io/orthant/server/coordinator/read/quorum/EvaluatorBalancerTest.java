@@ -59,8 +59,15 @@ class EvaluatorBalancerTest {
                 .toList();
         List<Evaluation> evaluations = routes.stream()
                 .map(route -> new Evaluation(
-                        route.descriptor(), route.getInterval(), 1, 1, new long[0], new long[0], List.of(), (long)
-                                (share * STEP.toNanos())))
+                        route.descriptor(),
+                        route.getInterval(),
+                        1,
+                        1,
+                        new long[0],
+                        new long[0],
+                        List.of(),
+                        (long) (share * STEP.toNanos()),
+                        0))
                 .toList();
         for (int step = 0; step < 100; step++) {
             sharesByNodeId.clear();

@@ -109,7 +109,15 @@ class NodeBacklogsTest {
                 String nodeId = route.getPreferredNodeId();
                 long costNanos = JOB_COST_NANOS * 10 * (nodeId.equals("n1") ? firstNodeSlowdown : 1);
                 List<Evaluation> evaluations = List.of(new Evaluation(
-                        route.descriptor(), route.getInterval(), 1, 1, new long[0], new long[0], List.of(), costNanos));
+                        route.descriptor(),
+                        route.getInterval(),
+                        1,
+                        1,
+                        new long[0],
+                        new long[0],
+                        List.of(),
+                        costNanos,
+                        0));
                 backlogs.createReservation(10, now).recordCosts(nodeId, evaluations, now);
                 balancer.recordResult(
                         nodeId, new Response.FrameResult(List.of(), evaluations, List.of(), busyPermille));

@@ -1,0 +1,283 @@
+package io.orthant.testkit.simulator;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.backup.AbandonResult;
+import io.orthant.server.backup.RestoreProtocol;
+import io.orthant.server.replica.RangeDescriptor;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Backs up a cluster beside a write, empties it, and then runs concurrent restores and abandonments beside counts, writes,
+ * splits and moves, all under faults. It needs an empty cluster, and leaves one.
+ */
+final class RestoreRun {
+    /** Each tag has its own user in every chunk. */
+    private enum Tag {
+        /** In the backup. */
+        KEPT,
+        /** In the backup; its users are deleted after the first successful restore. */
+        DELETED,
+        /** Added during the backup. */
+        CONCURRENT,
+        /** Added during the restores. */
+        FOREIGN;
+
+        IdSet getUsers() {
+            return IdSet.of(IntStream.range(0, USER_COUNT)
+                    .mapToLong(chunk -> Users.getChunkFirstId(chunk) + ordinal())
+                    .toArray());
+        }
+
+        UpdateBatch createAddition() {
+            return new UpdateBatch.Builder()
+                    .append(Kind.ADD, name(), getUsers())
+                    .build();
+        }
+
+        UpdateBatch createDeletion() {
+            return new UpdateBatch.Builder()
+                    .append(Kind.DELETE_USERS, UpdateBatch.NO_TAG, getUsers())
+                    .build();
+        }
+    }
+
+    private static final int USER_COUNT = Users.CHUNK_COUNT;
+    private static final int MAX_ATTEMPT_COUNT = 12;
+
+    /** An update that is repeated until it is acknowledged. */
+    private final class TrackedUpdate {
+        private final String description;
+        private final UpdateBatch batch;
+        private boolean isSent;
+        private boolean isAcknowledged;
+
+        TrackedUpdate(String description, UpdateBatch batch) {
+            this.description = description;
+            this.batch = batch;
+        }
+
+        void sendAttempt() {
+            if (!isAcknowledged) {
+                isSent = true;
+                client.sendUpdate(description, batch).thenRun(() -> isAcknowledged = true);
+            }
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final FaultInjector faults;
+    private final RunStatistics statistics;
+    private final RandomGenerator random;
+    private final RestoreClient client;
+    private final SimulatedBackup backup;
+    private final TrackedUpdate concurrentAddition =
+            new TrackedUpdate("add CONCURRENT", Tag.CONCURRENT.createAddition());
+    private final TrackedUpdate foreignAddition = new TrackedUpdate("add FOREIGN", Tag.FOREIGN.createAddition());
+    private final TrackedUpdate deletion = new TrackedUpdate("delete DELETED", Tag.DELETED.createDeletion());
+    private boolean isAddedBeforeBackup;
+
+    /** Whether a client has learned that a restore is committed. */
+    private boolean isRestored;
+
+    RestoreRun(SimulatedCluster cluster, FaultInjector faults, RunStatistics statistics) {
+        this.cluster = cluster;
+        this.faults = faults;
+        this.statistics = statistics;
+        random = cluster.getSimulation().getRandom().split();
+        client = new RestoreClient(cluster);
+        backup = new SimulatedBackup(cluster, client, random);
+    }
+
+    void checkRestores() {
+        for (Tag tag : List.of(Tag.KEPT, Tag.DELETED)) {
+            changePlacement();
+            repeatUntilSuccess(() -> client.sendUpdate("add " + tag, tag.createAddition()));
+        }
+        createBackup();
+        emptyCluster();
+        runConcurrentRestores();
+        if (random.nextBoolean()) {
+            repeatUntilSuccess(this::sendAbandonment);
+        } else {
+            repeatUntilSuccess(() -> sendRestore().exceptionally(RestoreRun::ignoreConflict));
+            repeatUntilSuccess(this::sendCounts);
+            checkAnswer(isRestored || foreignAddition.isSent, "an empty cluster refused a restore");
+        }
+        repeatUntilSuccess(this::sendCounts);
+        cluster.checkReplicas();
+        emptyCluster();
+    }
+
+    private void createBackup() {
+        faults.start();
+        faults.injectFault(cluster.drawNode(random));
+        concurrentAddition.sendAttempt();
+        advanceTime();
+        boolean isComplete = awaitSuccess(sendBackup());
+        stopFaults();
+        if (!isComplete) {
+            repeatUntilSuccess(this::sendBackup);
+        }
+    }
+
+    private CompletableFuture<?> sendBackup() {
+        isAddedBeforeBackup = concurrentAddition.isAcknowledged;
+        return backup.readCluster();
+    }
+
+    private void runConcurrentRestores() {
+        // A foreign write that precedes the fence makes the cluster refuse all restores, so most runs have none.
+        boolean hasForeignWriter = random.nextInt(3) == 0;
+        faults.start();
+        sendRestore();
+        for (int remainingCount = random.nextInt(100); remainingCount > 0; remainingCount--) {
+            advanceTime();
+            sendCounts();
+            if (isRestored) {
+                deletion.sendAttempt();
+            }
+            if (hasForeignWriter && random.nextBoolean()) {
+                foreignAddition.sendAttempt();
+            }
+            switch (random.nextInt(24)) {
+                case 0, 1, 2 -> sendRestore();
+                case 3 -> sendAbandonment();
+                case 4 -> changePlacement();
+                default -> {}
+            }
+        }
+        stopFaults();
+    }
+
+    private CompletableFuture<Void> sendRestore() {
+        AtomicBoolean hasAdmittedWrite = new AtomicBoolean();
+        RestoreProtocol.Source source = backup.createSource(() -> {
+            hasAdmittedWrite.set(foreignAddition.isAcknowledged);
+            faults.handleAcknowledgement();
+        });
+        statistics.incrementCounter("restore attempts");
+        return client.sendAttempt(
+                        "restore", protocol -> protocol.restoreBackup(source).thenApply(_ -> true))
+                .thenRun(() -> {
+                    statistics.incrementCounter("restore successes");
+                    checkAnswer(
+                            !hasAdmittedWrite.get(),
+                            "a restore succeeded although a write entered before it was loaded");
+                    isRestored = true;
+                });
+    }
+
+    private CompletableFuture<?> sendAbandonment() {
+        return client.sendAttempt("abandon", RestoreProtocol::abandonRestore).thenAccept(result -> {
+            statistics.incrementCounter("restore abandonments: " + result.outcome());
+            isRestored |= result.equals(AbandonResult.FINISHED);
+        });
+    }
+
+    private CompletableFuture<?> sendCounts() {
+        boolean wasRestored = isRestored;
+        boolean wasDeleted = deletion.isAcknowledged;
+        boolean wasAdded = foreignAddition.isAcknowledged;
+        List<String> tags = Arrays.stream(Tag.values()).map(Tag::name).toList();
+        return client.sendRequest("count " + tags, core -> core.getQueries().countAll(tags, RestoreClient.READ_OPTIONS))
+                .thenAccept(response -> {
+                    long[] counts = response.counts();
+                    String answer = ": " + tags + " = " + Arrays.toString(counts);
+                    long keptCount = counts[Tag.KEPT.ordinal()];
+                    long deletedCount = counts[Tag.DELETED.ordinal()];
+                    checkAnswer(
+                            keptCount == USER_COUNT || (keptCount == 0 && !wasRestored), "a partial restore" + answer);
+                    checkAnswer(deletion.isSent || deletedCount == keptCount, "a partial restore" + answer);
+                    checkAnswer(!wasDeleted || deletedCount == 0, "a restore added deleted users again" + answer);
+                    checkAnswer(
+                            !isAddedBeforeBackup || counts[Tag.CONCURRENT.ordinal()] == keptCount,
+                            "the backup lacks an acknowledged write" + answer);
+                    checkAnswer(
+                            !wasAdded || counts[Tag.FOREIGN.ordinal()] == USER_COUNT, "a write was discarded" + answer);
+                    isRestored |= keptCount > 0;
+                });
+    }
+
+    private void changePlacement() {
+        long firstId = Users.getChunkFirstId(random.nextInt(1, USER_COUNT));
+        if (random.nextInt(3) > 0) {
+            client.sendRequest("split at " + firstId, core -> core.getAdmin().split(firstId, RestoreClient.TIMEOUT));
+            return;
+        }
+        long rangeId = cluster.collectDescriptors().headMap(RangeDescriptor.toRangeId(firstId), true).keySet().stream()
+                .reduce(0L, Math::max);
+        String fromNodeId = cluster.drawNode(random).getNodeId();
+        String toNodeId = cluster.drawNode(random).getNodeId();
+        client.sendRequest(
+                "move range " + rangeId,
+                core -> core.getAdmin().move(rangeId, fromNodeId, toNodeId, RestoreClient.TIMEOUT));
+    }
+
+    private void emptyCluster() {
+        UpdateBatch.Builder updates = new UpdateBatch.Builder();
+        for (Tag tag : Tag.values()) {
+            updates.appendAll(tag.createDeletion()).append(Kind.DROP, tag.name());
+        }
+        UpdateBatch batch = updates.build();
+        repeatUntilSuccess(() -> client.sendUpdate("empty the cluster", batch));
+        cluster.waitUntilRecovered();
+    }
+
+    private void stopFaults() {
+        faults.stop();
+        cluster.waitUntilNoDefect(
+                () -> client.hasRunningAttempt() || backup.hasRunningLoad() ? "a restore is running" : null,
+                RestoreClient.RESTORE_TIMEOUT);
+        cluster.waitUntilRecovered();
+    }
+
+    private void repeatUntilSuccess(Supplier<CompletableFuture<?>> attempt) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            CompletableFuture<?> reply = attempt.get();
+            if (awaitSuccess(reply)) {
+                return;
+            }
+            if (attemptCount == MAX_ATTEMPT_COUNT) {
+                throw new Violation(
+                        Violation.Check.LIVENESS, "a request fails without faults: " + reply.exceptionNow());
+            }
+            cluster.getSimulation().runFor(Duration.ofMillis(500));
+        }
+    }
+
+    private boolean awaitSuccess(CompletableFuture<?> reply) {
+        return cluster.getSimulation().awaitResult(reply.handle((_, failure) -> failure == null));
+    }
+
+    private void advanceTime() {
+        cluster.getSimulation().runFor(Duration.ofNanos(random.nextLong(500_000_000L >> random.nextInt(8))));
+    }
+
+    /** Throws from an event of its own, because a future would swallow the error. */
+    private void checkAnswer(boolean isCorrect, String detail) {
+        if (!isCorrect) {
+            cluster.getSimulation().schedule(0, () -> {
+                throw new Violation(Violation.Check.ANSWER, detail);
+            });
+        }
+    }
+
+    private static Void ignoreConflict(Throwable failure) {
+        OrthantException error = OrthantException.from(failure);
+        if (error.getCode() != ErrorCode.CONFLICT) {
+            throw error;
+        }
+        return null;
+    }
+}
