@@ -60,6 +60,10 @@ final class Follower implements Role {
     }
 
     void handleAppend(int senderId, Append append) {
+        if (conflictsWithCommittedEntries(append)) {
+            node.handleDivergence(true);
+            return;
+        }
         leaderId = senderId;
         silentTicks = 0;
         round = Math.max(round, append.round());
@@ -120,6 +124,20 @@ final class Follower implements Role {
                             node.getRecoveryNonce(),
                             remainingReadTicks > 0));
         }
+    }
+
+    /** Equal terms at one index imply equal logs before it, so the last committed index that {@code append} covers decides. */
+    private boolean conflictsWithCommittedEntries(Append append) {
+        long index = Math.min(
+                node.getCommitIndex(), append.previousIndex() + append.entries().size());
+        if (index < append.previousIndex() || index < log.getBaseIndex()) {
+            return false;
+        }
+        int entryCount = (int) (index - append.previousIndex());
+        long term = entryCount == 0
+                ? append.previousTerm()
+                : append.entries().get(entryCount - 1).term();
+        return log.getTerm(index) != term;
     }
 
     /** Takes the decision that the leader will take on the response, for an index that both have fsynced. */

@@ -3,6 +3,7 @@ package io.orthant.raft;
 import io.orthant.raft.RaftMessage.Append;
 import io.orthant.raft.RaftMessage.AppendAccepted;
 import io.orthant.raft.RaftMessage.AppendRejected;
+import io.orthant.raft.RaftMessage.Diverged;
 import io.orthant.raft.RaftMessage.RecoveryGrant;
 import io.orthant.raft.RaftMessage.TimeoutNow;
 import io.orthant.raft.RaftMessage.VoteResponse;
@@ -176,6 +177,12 @@ public final class Leader implements Role {
     }
 
     void handleAccepted(int senderId, AppendAccepted response) {
+        // A follower reports its committed entries as matching, since a leader has all of them.
+        if (response.matchIndex() > log.getLastIndex()) {
+            node.send(senderId, new Diverged(node.getTerm(), true));
+            node.handleDivergence(false);
+            return;
+        }
         Progress progress = recordResponse(senderId, response.recoveryNonce());
         if (progress == null) {
             return;

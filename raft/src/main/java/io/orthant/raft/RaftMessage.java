@@ -80,4 +80,11 @@ public sealed interface RaftMessage {
 
     /** Tells an up-to-date follower to start an election at once. */
     record TimeoutNow(long term) implements RaftMessage {}
+
+    /**
+     * The group has committed different entries at one index, and must stop.
+     *
+     * @param isRecipientConflicting the sender leads, and lacks entries that the recipient has committed
+     */
+    record Diverged(long term, boolean isRecipientConflicting) implements RaftMessage {}
 }

@@ -3,6 +3,7 @@ package io.orthant.raft;
 import io.orthant.raft.RaftMessage.Append;
 import io.orthant.raft.RaftMessage.AppendAccepted;
 import io.orthant.raft.RaftMessage.AppendRejected;
+import io.orthant.raft.RaftMessage.Diverged;
 import io.orthant.raft.RaftMessage.TimeoutNow;
 import io.orthant.raft.RaftMessage.VoteKind;
 import io.orthant.raft.RaftMessage.VoteRequest;
@@ -61,6 +62,8 @@ public final class RaftNode {
     private StateLoss stateLoss;
     private long recoveredIndex;
     private long recoveryNonce;
+    private boolean acceptsStateLoss;
+    private boolean hasAbandonedHistory;
     private boolean canCampaign = true;
     /** A granted request whose response waits for the vote to become durable. */
     private @Nullable VoteRequest grantedRequest;
@@ -126,6 +129,16 @@ public final class RaftNode {
         return recoveryNonce != 0;
     }
 
+    /** Returns whether the group has stopped because it has two histories. Only {@link #setAcceptsStateLoss} resumes it. */
+    public boolean hasDiverged() {
+        return stateLoss == StateLoss.DIVERGED;
+    }
+
+    /** Returns whether the group continues without entries that this replica has committed. The owner must rebuild it. */
+    public boolean hasAbandonedHistory() {
+        return hasAbandonedHistory;
+    }
+
     /** Returns the evidence that this replica once processed {@code index} and has forgotten what followed from it. */
     public StateLoss getStateLossAt(long index) {
         return index <= recoveredIndex ? stateLoss : StateLoss.NONE;
@@ -138,12 +151,20 @@ public final class RaftNode {
 
     public void tick() {
         ticksSinceWrite = Math.min(ticksSinceWrite + 1, COMMIT_WRITE_TICKS);
-        role.tick();
+        if (!hasDiverged()) {
+            role.tick();
+            return;
+        }
+        for (Member member : log.getLatestConfiguration().members()) {
+            if (member.replicaId() != replicaId) {
+                send(member.replicaId(), new Diverged(term, false));
+            }
+        }
     }
 
     /** Starts a pre-vote if this replica is a voter that does not lead. */
     public void campaign() {
-        if (!(role instanceof Leader) && canCampaign && isVoter()) {
+        if (!(role instanceof Leader) && canCampaign && isVoter() && !hasDiverged()) {
             role = new Candidate(this, VoteKind.PRE_VOTE);
         }
     }
@@ -172,14 +193,28 @@ public final class RaftNode {
         becomeFollower(term);
     }
 
-    /** Downgrades a certain state loss, so that a unanimous election can adopt the newest remaining log. */
-    public void acceptStateLoss() {
-        if (stateLoss == StateLoss.CERTAIN) {
+    /**
+     * True downgrades a certain state loss or a divergence, so that a unanimous election can adopt the newest remaining log. Until
+     * the next call, a history that conflicts with the leader's is then abandoned instead of stopping the group.
+     */
+    public void setAcceptsStateLoss(boolean acceptsStateLoss) {
+        this.acceptsStateLoss = acceptsStateLoss;
+        if (acceptsStateLoss && stateLoss.compareTo(StateLoss.SUSPECTED) > 0) {
             stateLoss = StateLoss.SUSPECTED;
         }
     }
 
     public void handleMessage(int senderId, RaftMessage message) {
+        if (hasDiverged() || hasAbandonedHistory) {
+            return;
+        }
+        if (message instanceof Diverged diverged) {
+            if (diverged.isRecipientConflicting()
+                    || log.getLatestConfiguration().findMember(senderId) != null) {
+                handleDivergence(diverged.isRecipientConflicting());
+            }
+            return;
+        }
         if (message instanceof VoteRequest request) {
             handleVoteRequest(senderId, request);
             return;
@@ -215,7 +250,7 @@ public final class RaftNode {
      */
     public boolean offerSnapshot(long senderTerm, long index, long entryTerm) {
         observeTerm(senderTerm);
-        if (role instanceof Leader) {
+        if (role instanceof Leader || hasDiverged()) {
             return false;
         }
         if (log.hasEntry(index, entryTerm)) {
@@ -321,6 +356,16 @@ public final class RaftNode {
     void replaceEntries(long firstIndex, List<Entry> entries) {
         durability.invalidateAfter(firstIndex - 1);
         log.replaceSuffix(firstIndex, entries);
+    }
+
+    /** @param isConflicting this replica has committed entries that the leader lacks */
+    void handleDivergence(boolean isConflicting) {
+        if (!acceptsStateLoss) {
+            beginRecovery(StateLoss.DIVERGED);
+        } else if (isConflicting) {
+            hasAbandonedHistory = true;
+            beginRecovery(StateLoss.CERTAIN);
+        }
     }
 
     void finishRecovery(int leaderId) {

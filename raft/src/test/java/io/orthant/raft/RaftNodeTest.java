@@ -328,7 +328,7 @@ class RaftNodeTest {
         group.runTicks(200);
         assertThat(group.getLeaderIds()).isEmpty();
 
-        group.getNode(1).acceptStateLoss();
+        group.getNode(1).setAcceptsStateLoss(true);
         group.runTicks(60);
         assertThat(group.getLeaderIds()).containsExactly(3);
     }

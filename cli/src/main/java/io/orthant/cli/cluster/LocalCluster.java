@@ -6,6 +6,7 @@ import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StopSafety;
 import io.orthant.server.backup.BackupCoordinator;
+import io.orthant.server.runtime.SharedMemoryFile;
 import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.net.URI;
@@ -166,6 +167,7 @@ public final class LocalCluster implements AutoCloseable {
             client.getAdmin().withTimeout(REMOVAL_TIMEOUT).remove(nodeId);
         }
         stopNode(nodeId);
+        deleteSharedMemory(node);
         file = file.withNodes(
                 getNodes().stream().filter(other -> !other.equals(node)).toList());
         file.write(directory);
@@ -219,17 +221,22 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Stops all nodes, and returns how many were running. */
+    /** Stops all nodes, frees their shared memory, and returns how many were running. */
     public int stop() {
         Collection<ProcessHandle> processes = findProcesses().values();
         getNodes().forEach(node -> children.release(node.nodeId()));
         NodeProcesses.stop(processes);
+        getNodes().forEach(LocalCluster::deleteSharedMemory);
         return processes.size();
     }
 
     @Override
     public void close() {
         stop();
+    }
+
+    private static void deleteSharedMemory(LocalNode node) {
+        SharedMemoryFile.deleteFile(Path.of(node.dataDirectory()));
     }
 
     private static LocalCluster create(Path directory, LocalClusterOptions options) throws IOException {

@@ -21,6 +21,7 @@ import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.runtime.DirectoryDisk;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.NettyEventLoop;
+import io.orthant.server.runtime.SharedMemoryFile;
 import io.orthant.server.runtime.WorkerPools;
 import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.security.NodeSecurity;
@@ -118,6 +119,7 @@ public final class Node implements AutoCloseable {
                 loop,
                 workers,
                 disk,
+                SharedMemoryFile.open(options.dataDirectory()),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 metrics,
                 Runtime.getRuntime().maxMemory(),

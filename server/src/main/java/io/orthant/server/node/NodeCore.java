@@ -5,6 +5,8 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.NodeState;
 import io.orthant.server.placement.Placement;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.replica.LocalReplicas;
@@ -31,6 +33,10 @@ public final class NodeCore {
         replicas = new ReplicaHost(environment, transport, options.acceptsDataLoss());
         placement = new Placement(environment, transport, replicas, options.placement());
         ClusterView view = placement.getView();
+        replicas.setClusterNodeIds(() -> view.getNodes().stream()
+                .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))
+                .map(NodeInfo::nodeId)
+                .toList());
         if (options.usesRelays()) {
             queries = new QueryCoordinator(environment, transport, replicas, view, FanOut.FORWARD_TREE);
             writes = new WriteCoordinator(environment, transport, replicas, view, 1);

@@ -5,6 +5,7 @@ import io.orthant.server.codec.MalformedRecordException;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.UnreadableFileException;
 import io.orthant.server.runtime.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -154,6 +155,9 @@ final class DirectoryStore {
         byte[] bytes;
         try {
             bytes = environment.disk().readFile(name);
+        } catch (UnreadableFileException e) {
+            LOGGER.warn("Ignoring {}: {}", name, e.getMessage());
+            return null;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + name, e);
         }

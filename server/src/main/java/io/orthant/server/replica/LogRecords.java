@@ -10,7 +10,12 @@ import java.util.Map;
 /** The records of the write-ahead log. A change to them needs a new format version and a migration. */
 public final class LogRecords {
     public static final List<Class<? extends Record>> TYPES = List.of(
-            NodeImage.class, PeerPositions.class, ReplicaImage.class, ReplicaWrite.class, ReplicaDeletion.class);
+            NodeImage.class,
+            PeerPositions.class,
+            ReplicaImage.class,
+            ReplicaWrite.class,
+            ReplicaDeletion.class,
+            SoleWitness.class);
 
     static final RecordCodec CODEC = new RecordCodec(TYPES);
 
@@ -55,6 +60,13 @@ public final class LogRecords {
     public record PositionGap(long afterPosition, long beforePosition) {}
 
     public record PeerPositions(Map<String, Long> positions) {}
+
+    /**
+     * The only node that still echoes this node's position. It is part of the preceding node image, if there is such a node.
+     *
+     * @param isAwaited the machine has rebooted since, and the witness has yet to tell what it saw
+     */
+    public record SoleWitness(String nodeId, boolean isAwaited) {}
 
     /** A replica's whole state; supersedes all its earlier records. */
     public record ReplicaImage(int replicaId, RangeImage image, LogWrite write) {}

@@ -6,6 +6,8 @@ import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.NodeImage;
 import io.orthant.server.replica.LogRecords.PeerPositions;
 import io.orthant.server.replica.LogRecords.SkippedSplit;
+import io.orthant.server.replica.LogRecords.SoleWitness;
+import io.orthant.server.replica.RollbackDetector.MemoryProof;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -13,7 +15,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What a node persists for all its replicas together: the shared log, the segment files and the tombstones. */
 final class NodeStore implements WriteAheadLog.Owner {
@@ -29,6 +33,7 @@ final class NodeStore implements WriteAheadLog.Owner {
     private final Collection<Replica> replicas;
     private final NavigableMap<Long, Integer> tombstones;
     private final List<SkippedSplit> skippedSplits;
+    private @Nullable SoleWitness soleWitness;
     private long imageFileNumber;
 
     /** @param replicas a live view; the caller logs all their images in the same loop task as the first node image */
@@ -40,7 +45,11 @@ final class NodeStore implements WriteAheadLog.Owner {
         skippedSplits = new ArrayList<>(image == null ? List.of() : image.skippedSplits());
         segmentFiles = new SegmentFiles(environment);
         rollbackDetector = new RollbackDetector(
-                image, stored.log().sequence(), environment.loop().getWallClockMillis());
+                image, stored.log().sequence(), environment.loop().getWallClockMillis(), environment.machineMemory());
+        soleWitness = stored.soleWitness();
+        if (soleWitness != null && rollbackDetector.getMemoryProof() == MemoryProof.NONE) {
+            soleWitness = new SoleWitness(soleWitness.nodeId(), true);
+        }
         long maxFileBytes = Math.min(environment.heapBytes() / 8, 64 << 20);
         log = new WriteAheadLog(environment, LogRecords.CODEC, stored.log(), maxFileBytes, this);
         environment.loop().repeat(WriteAheadLog.MAX_FILE_AGE_NANOS, () -> writeNodeImage(() -> {}));
@@ -52,6 +61,20 @@ final class NodeStore implements WriteAheadLog.Owner {
 
     RollbackDetector getRollbackDetector() {
         return rollbackDetector;
+    }
+
+    @Nullable
+    SoleWitness getSoleWitness() {
+        return soleWitness;
+    }
+
+    /** Records the only witness, or null for several, and ends any wait for the previous one. */
+    void setSoleWitness(@Nullable String witnessNodeId) {
+        SoleWitness updated = witnessNodeId == null ? null : new SoleWitness(witnessNodeId, false);
+        if (!Objects.equals(updated, soleWitness)) {
+            soleWitness = updated;
+            writeNodeImage(() -> {});
+        }
     }
 
     long getLogFileNumber() {
@@ -84,6 +107,9 @@ final class NodeStore implements WriteAheadLog.Owner {
                         rollbackDetector.getGaps(),
                         rollbackDetector.getPeerPositions()),
                 onDurable);
+        if (soleWitness != null) {
+            log.append(soleWitness, null);
+        }
     }
 
     /** Such a batch does not advance the node's own position, so idle nodes do not keep each other writing. */
@@ -134,7 +160,7 @@ final class NodeStore implements WriteAheadLog.Owner {
         long lastId = replica.getDescriptor().interval().lastId();
         RaftNode raft = replica.getRaft();
         StateLoss stateLoss = raft.getStateLossAt(replica.getAppliedIndex() + 1);
-        if (newer.interval().lastId() < lastId && stateLoss != StateLoss.CERTAIN) {
+        if (newer.interval().lastId() < lastId && stateLoss.compareTo(StateLoss.CERTAIN) < 0) {
             SkippedSplit skipped =
                     new SkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
             addSkippedSplit(stateLoss == StateLoss.NONE ? skipped : skipped.markSuspected());

@@ -22,6 +22,9 @@ final class RaftChannel {
         /** Called before any message of the frame that proved the rollback. */
         void onRollback(String witnessNodeId, RollbackDetector.Evidence evidence);
 
+        /** The peer has echoed the position that had been sent to it by the time of its previous echo. */
+        void onEcho(String witnessNodeId);
+
         void onEnvelope(String senderNodeId, Envelope envelope);
     }
 
@@ -32,6 +35,9 @@ final class RaftChannel {
         boolean isVerified;
 
         boolean hasRecentFrame;
+        long sentPosition;
+        /** A peer that still sends frames but receives none never echoes this position. */
+        long awaitedPosition;
 
         List<Envelope> envelopes = new ArrayList<>();
         long queuedBytes;
@@ -107,6 +113,10 @@ final class RaftChannel {
         }
         peer.bootId = frame.bootId();
         peer.isVerified |= frame.echoedBootId() == bootId;
+        if (frame.echoedBootId() == bootId && frame.seenPosition() >= peer.awaitedPosition) {
+            peer.awaitedPosition = peer.sentPosition;
+            listener.onEcho(senderNodeId);
+        }
         rollbackDetector.recordPeerPosition(senderNodeId, frame.position());
         if (frame.position() == 0) {
             sendFrame(peer);
@@ -135,6 +145,7 @@ final class RaftChannel {
                 peer.isVerified ? rollbackDetector.getReportablePosition() : 0,
                 rollbackDetector.getPeerPosition(peer.nodeId),
                 peer.envelopes);
+        peer.sentPosition = frame.position();
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;
         peer.hasRecentFrame = true;

@@ -1,18 +1,24 @@
 package io.orthant.server.replica;
 
 import io.orthant.raft.Member;
+import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
+import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.replica.RollbackDetector.Evidence;
+import io.orthant.server.replica.RollbackDetector.MemoryProof;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.wal.LogCondition;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * Decides which replicas of a node must recover from a rollback of its disk (I6). Evidence can arrive long after the boot
  * that it concerns, so it spares the replicas that are <em>confirmed</em>: those that have finished a recovery since, and
  * those that follow a leader and whose other members all had no evidence (journal/lost-state.md).
+ *
+ * <p>After a reboot, only witnesses can reveal a rollback. If the node had a single one, the replicas that it shares with that
+ * witness <em>wait</em> for it: they neither attest nor take part in Raft (journal/rollback-in-place.md).
  */
 final class RecoveryController {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryController.class);
@@ -30,6 +39,12 @@ final class RecoveryController {
     /** Covers the transfer of a large node's ranges. A later loss is another accident, which nobody has accepted. */
     private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * ReplicaHost.TICKS_PER_SECOND;
 
+    /** Takes 3 s, and a leader without a majority steps down in half of that. */
+    private static final int STABLE_LEADER_HEARTBEAT_COUNT = 30;
+
+    private static final String RECOVERY_NOTICE = "the replicas take no part until they have caught up."
+            + " A range without other replicas needs a backup or --accept-data-loss";
+
     private final EventLoop loop;
     private final String nodeId;
     private final NodeStore store;
@@ -39,11 +54,20 @@ final class RecoveryController {
     /** The value tells whether the replica has been recovering during this boot. */
     private final Map<Replica, Boolean> unconfirmedReplicas = new LinkedHashMap<>();
 
+    private final WitnessTracker witnesses = new WitnessTracker();
+    private final Map<Replica, Integer> ignoredHeartbeatCounts = new HashMap<>();
+    private final Supplier<List<String>> clusterNodeIds;
+    private List<String> neighborNodeIds = List.of();
     private long remainingDataLossTicks;
     private boolean areAllPeersVerified;
 
     /** @param replicas a live view */
-    RecoveryController(ReplicaHost host, Collection<Replica> replicas, boolean acceptsDataLoss) {
+    RecoveryController(
+            ReplicaHost host,
+            Collection<Replica> replicas,
+            Supplier<List<String>> clusterNodeIds,
+            boolean acceptsDataLoss) {
+        this.clusterNodeIds = clusterNodeIds;
         this.replicas = replicas;
         loop = host.getEnvironment().loop();
         nodeId = host.getEnvironment().nodeId();
@@ -55,29 +79,58 @@ final class RecoveryController {
 
     /** Must precede the first images of this boot, which make the recovery durable. */
     static void handleLogCondition(LogCondition condition, NodeStore store, Collection<Replica> replicas) {
-        switch (condition) {
-            case INTACT -> {}
-            case COPIED -> {
-                LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
-                beginRecovery(store, replicas, StateLoss.SUSPECTED);
-            }
-            case INVALID_END -> {
-                LOGGER.warn(
-                        "The end of the log is torn or damaged, and the file log-end is missing or damaged; the replicas"
-                                + " take no part until they have caught up");
-                beginRecovery(store, replicas, StateLoss.SUSPECTED);
-            }
-            case LOST_END -> {
-                LOGGER.error("The end of the log was fsynced but is damaged or missing; the replicas take no part until"
-                        + " they have caught up. A range without other replicas needs a backup or --accept-data-loss");
-                beginRecovery(store, replicas, StateLoss.CERTAIN);
-            }
+        MemoryProof proof = store.getRollbackDetector().getMemoryProof();
+        if (condition == LogCondition.LOST_END || proof == MemoryProof.ROLLED_BACK) {
+            LOGGER.error(
+                    "The log lacks batches that were fsynced, so the data directory is damaged or an old copy; {}",
+                    RECOVERY_NOTICE);
+            beginRecovery(store, replicas, StateLoss.CERTAIN);
+        } else if (condition == LogCondition.UNKNOWN_END && proof == MemoryProof.NONE) {
+            LOGGER.error("The file log-end is missing or damaged, so the log may lack batches; {}", RECOVERY_NOTICE);
+            beginRecovery(store, replicas, StateLoss.SUSPECTED);
+            // A suspected loss ends with a unanimous election, which a range's only voter would win at once.
+            replicas.stream()
+                    .map(Replica::getRaft)
+                    .filter(raft -> raft.getLog().getLatestConfiguration().getVoterCount() == 1)
+                    .forEach(raft -> raft.beginRecovery(StateLoss.CERTAIN));
+        } else if (condition == LogCondition.COPIED) {
+            LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
+            beginRecovery(store, replicas, StateLoss.SUSPECTED);
         }
     }
 
     /** Runs {@code callback} once all peers have reported what they saw of this disk, or the wait for them is over. */
     void awaitPeers(Runnable callback) {
+        updatePeers();
         awaitPeers(PEER_CHECK_TICKS, callback);
+    }
+
+    WitnessTracker getWitnesses() {
+        return witnesses;
+    }
+
+    /** Returns the node that {@code replica} waits for, or null. A recovery makes the wait needless. */
+    @Nullable
+    String findAwaitedWitness(Replica replica) {
+        SoleWitness witness = store.getSoleWitness();
+        return witness != null
+                        && witness.isAwaited()
+                        && !channel.isVerified(witness.nodeId())
+                        && !unconfirmedReplicas.getOrDefault(replica, true)
+                        && replica.getRaft().getLog().getLatestConfiguration().findMember(witness.nodeId()) != null
+                ? witness.nodeId()
+                : null;
+    }
+
+    /** A range that keeps its leader without the waiting {@code replica} has a majority, from which the replica can recover. */
+    void handleMessageWhileWaiting(Replica replica, RaftMessage message) {
+        if (message instanceof RaftMessage.Append append
+                && append.isHeartbeat()
+                && ignoredHeartbeatCounts.merge(replica, 1, Integer::sum) >= STABLE_LEADER_HEARTBEAT_COUNT) {
+            beginRecovery(store, List.of(replica), StateLoss.SUSPECTED);
+            unconfirmedReplicas.put(replica, true);
+            replica.getPersistence().writeChanges();
+        }
     }
 
     void addReplica(Replica replica) {
@@ -109,9 +162,10 @@ final class RecoveryController {
             remainingDataLossTicks--;
             // The remaining logs may lack the split, which would leave two ranges with the same IDs.
             replicas.stream()
-                    .filter(replica -> !replica.hasStaleBounds())
-                    .forEach(replica -> replica.getRaft().acceptStateLoss());
+                    .filter(replica -> remainingDataLossTicks == 0 || !replica.hasStaleBounds())
+                    .forEach(replica -> replica.getRaft().setAcceptsStateLoss(remainingDataLossTicks > 0));
         }
+        updateSoleWitness();
         if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {
             verifyPeers();
             confirmReplicas();
@@ -127,7 +181,24 @@ final class RecoveryController {
 
     /** Two followers exchange no Raft messages, so without this a range's leader would be its only witness. */
     void reportPosition() {
-        listPeers().forEach(channel::reportPosition);
+        updatePeers().forEach(channel::reportPosition);
+    }
+
+    private Set<String> updatePeers() {
+        neighborNodeIds = WitnessTracker.listNeighbors(nodeId, clusterNodeIds.get());
+        Set<String> peerNodeIds = listPeers();
+        witnesses.setPeers(peerNodeIds);
+        return peerNodeIds;
+    }
+
+    private void updateSoleWitness() {
+        SoleWitness recorded = store.getSoleWitness();
+        String witnessNodeId = witnesses.updateSoleWitness(recorded == null ? null : recorded.nodeId());
+        if (remainingDataLossTicks > 0
+                || unconfirmedReplicas.keySet().stream().noneMatch(Replica::isWaitingForWitness)) {
+            store.setSoleWitness(witnessNodeId);
+            ignoredHeartbeatCounts.clear();
+        }
     }
 
     private static void beginRecovery(NodeStore store, Collection<Replica> affected, StateLoss evidence) {
@@ -173,7 +244,7 @@ final class RecoveryController {
     }
 
     private Set<String> listPeers() {
-        Set<String> peerNodeIds = new TreeSet<>();
+        Set<String> peerNodeIds = new TreeSet<>(neighborNodeIds);
         for (Replica replica : replicas) {
             listMembers(replica).forEach(member -> peerNodeIds.add(member.nodeId()));
         }

@@ -118,6 +118,10 @@ final class Replica implements LocalReplica {
         return mayHaveStaleBounds;
     }
 
+    boolean isWaitingForWitness() {
+        return host.getRecovery().findAwaitedWitness(this) != null;
+    }
+
     boolean canChangeConfiguration(Leader leader) {
         return leader.canChangeConfiguration()
                 && getDescriptor().getGeneration()
@@ -151,7 +155,7 @@ final class Replica implements LocalReplica {
                 raft.getTerm(),
                 getLeaderNodeId(),
                 inSyncNodeIds,
-                raft.isRecovering(),
+                raft.isRecovering() || isWaitingForWitness(),
                 getAppliedIndex(),
                 estimateStoredBytes(),
                 applier.getWriteSampler().getPairCount(),
@@ -165,7 +169,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public @Nullable Attestation attest() {
-        if (isClosed || raft.isRecovering() || hasStaleBounds()) {
+        if (isClosed || raft.isRecovering() || hasStaleBounds() || isWaitingForWitness()) {
             return null;
         }
         long index = raft.getAttestedIndex();
@@ -250,6 +254,10 @@ final class Replica implements LocalReplica {
             persistence.deferUntilDurable(() -> handleEnvelope(senderNodeId, envelope));
             return;
         }
+        if (isWaitingForWitness()) {
+            host.getRecovery().handleMessageWhileWaiting(this, envelope.message());
+            return;
+        }
         Configuration configuration = raft.getLog().getLatestConfiguration();
         Leader leader = raft.getLeaderRole();
         if (leader != null && configuration.hasRemoved(envelope.senderId()) && canChangeConfiguration(leader)) {
@@ -271,7 +279,7 @@ final class Replica implements LocalReplica {
 
     void tick(boolean isDiskStalled) {
         raft.setCanCampaign(!isDiskStalled);
-        if (persistence.isDurable()) {
+        if (persistence.isDurable() && !isWaitingForWitness()) {
             raft.tick();
         }
         Leadership current = updateLeadership();

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,10 +60,12 @@ public final class ReplicaHost implements LocalReplicas {
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
     private final LostRangeReporter lostRangeReporter;
+    private final BlockedReplicaReporter blockedReplicaReporter = new BlockedReplicaReporter();
     private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
     private final List<Runnable> startTasks = new ArrayList<>();
     private List<Replica> flushQueue = new ArrayList<>();
+    private Supplier<List<String>> clusterNodeIds = List::of;
     private @Nullable NodeStore store;
     private @Nullable RaftChannel channel;
     private @Nullable RecoveryController recovery;
@@ -83,6 +86,11 @@ public final class ReplicaHost implements LocalReplicas {
         lostRangeReporter = new LostRangeReporter(environment.nodeId());
     }
 
+    /** Supplies the sorted IDs from which witnesses outside the replica groups are chosen. Must precede {@link #start}. */
+    public void setClusterNodeIds(Supplier<List<String>> clusterNodeIds) {
+        this.clusterNodeIds = clusterNodeIds;
+    }
+
     /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
     public void start() {
         transport.register(RaftFrame.class, (nodeId, frame) -> {
@@ -96,7 +104,7 @@ public final class ReplicaHost implements LocalReplicas {
         registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
         registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
-        transport.addDisconnectListener(this::suspectLeader);
+        transport.addDisconnectListener(this::handleDisconnect);
         environment.workers().execute(Priority.BACKGROUND, () -> {
             try {
                 StoredNode stored = StoreLoader.loadStore(environment.disk(), environment.nodeId());
@@ -252,9 +260,13 @@ public final class ReplicaHost implements LocalReplicas {
             environment.fatalErrorHandler().accept(new IllegalStateException(message));
         } else {
             LOGGER.error("{}; it will be rebuilt", message);
-            environment.metrics().counter("orthant.replica.damaged").increment();
+            recordDamage(1);
             deleteReplica(replica, true);
         }
+    }
+
+    private void recordDamage(long replicaCount) {
+        environment.metrics().counter("orthant.replica.damaged").increment((double) replicaCount);
     }
 
     private <M extends Record> void registerHandler(Class<M> messageType, Transport.Handler<M> handler) {
@@ -269,6 +281,7 @@ public final class ReplicaHost implements LocalReplicas {
     private void openStore(StoredNode stored) {
         NodeStore opened = new NodeStore(environment, stored, replicas.values());
         store = opened;
+        recordDamage(stored.countDamagedReplicas());
         for (StoredReplica storedReplica : stored.replicas()) {
             RangeState state = storedReplica.state;
             long rangeId = storedReplica.image.descriptor().getRangeId();
@@ -300,6 +313,11 @@ public final class ReplicaHost implements LocalReplicas {
             }
 
             @Override
+            public void onEcho(String witnessNodeId) {
+                getRecovery().getWitnesses().recordEcho(witnessNodeId);
+            }
+
+            @Override
             public void onEnvelope(String senderNodeId, Envelope envelope) {
                 if (isStarted) {
                     handleEnvelope(senderNodeId, envelope);
@@ -307,11 +325,11 @@ public final class ReplicaHost implements LocalReplicas {
             }
         };
         channel = new RaftChannel(environment, transport, getStore().getRollbackDetector(), listener);
-        recovery = new RecoveryController(this, replicas.values(), acceptsDataLoss);
+        recovery = new RecoveryController(this, replicas.values(), clusterNodeIds, acceptsDataLoss);
         recovery.awaitPeers(this::startReplicas);
     }
 
-    private RecoveryController getRecovery() {
+    RecoveryController getRecovery() {
         return Objects.requireNonNull(recovery);
     }
 
@@ -319,7 +337,8 @@ public final class ReplicaHost implements LocalReplicas {
         isStarted = true;
         metrics = new ReplicaMetrics(environment.metrics());
         for (Replica replica : List.copyOf(replicas.values())) {
-            if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
+            if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1
+                    && !replica.isWaitingForWitness()) {
                 replica.getRaft().campaign();
             }
             announceChange(replica);
@@ -342,6 +361,7 @@ public final class ReplicaHost implements LocalReplicas {
         if (tickCount++ % TICKS_PER_SECOND == 0) {
             getRecovery().reportPosition();
             getStore().writePeerPositions();
+            blockedReplicaReporter.checkReplicas(replicas.values(), getRecovery());
             memory.checkFreeDiskSpace(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
         }
@@ -365,6 +385,9 @@ public final class ReplicaHost implements LocalReplicas {
         if (replica != null && replica.getRaft().getReplicaId() == envelope.recipientId()) {
             lostRangeReporter.observeMessage(replica, senderNodeId, envelope.message());
             replica.handleEnvelope(senderNodeId, envelope);
+            if (replica.getRaft().hasAbandonedHistory()) {
+                discardReplica(replica, "it has committed writes that the range's accepted history lacks");
+            }
             return;
         }
         // The right half of a split that this node has yet to apply needs no snapshot.
@@ -390,7 +413,10 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    private void suspectLeader(String nodeId) {
+    private void handleDisconnect(String nodeId) {
+        if (recovery != null) {
+            recovery.getWitnesses().removeWitness(nodeId);
+        }
         for (Replica replica : getReplicas()) {
             if (nodeId.equals(replica.getLeaderNodeId())) {
                 replica.getRaft().suspectLeader();

@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
 import io.orthant.server.replica.LogRecords.PositionGap;
+import io.orthant.server.runtime.MachineMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The remote evidence of a rolled-back disk (I6). Peers remember the highest durable log position that this node has
- * told them. Each boot continues at a position far ahead, so a remembered position that falls into the skipped gap, or
+ * The evidence of a rolled-back disk (I6). The machine's memory holds this node's durable log position, and peers remember the
+ * highest one that it has told them. Each boot continues at a position far ahead, so a remembered position that falls into the skipped gap, or
  * lies ahead of the log, belongs to a history that this disk has lost.
  */
 final class RollbackDetector {
@@ -26,6 +27,16 @@ final class RollbackDetector {
         AHEAD_OF_LOG
     }
 
+    /** What the machine's memory proves about the log that this boot found. */
+    enum MemoryProof {
+        /** The machine has rebooted, or the log was last written elsewhere. */
+        NONE,
+        CURRENT,
+        ROLLED_BACK
+    }
+
+    private final MachineMemory machineMemory;
+    private final MemoryProof memoryProof;
     private final List<PositionGap> gaps;
     private final Map<String, Long> peerPositions;
     private Map<String, Long> changedPeerPositions = new TreeMap<>();
@@ -34,16 +45,29 @@ final class RollbackDetector {
     private int volatileEvidenceCount;
 
     /** Microseconds grow faster than batches are written; a wrong clock only weakens late evidence. */
-    RollbackDetector(LogRecords.@Nullable NodeImage image, long sequence, long wallClockMillis) {
+    RollbackDetector(
+            LogRecords.@Nullable NodeImage image, long sequence, long wallClockMillis, MachineMemory machineMemory) {
+        this.machineMemory = machineMemory;
         gaps = new ArrayList<>(image == null ? List.of() : image.positionGaps());
         peerPositions = new TreeMap<>(image == null ? Map.of() : image.peerPositions());
         durableSequence = sequence;
         long recoveredPosition = (image == null ? 0 : image.positionOffset()) + sequence;
-        long bootPosition = Math.max(recoveredPosition + 1, TimeUnit.MILLISECONDS.toMicros(wallClockMillis));
+        long storedPosition = machineMemory.loadValue();
+        if (image == null || storedPosition <= Math.max(0, image.positionOffset())) {
+            memoryProof = MemoryProof.NONE;
+        } else {
+            memoryProof = storedPosition > recoveredPosition ? MemoryProof.ROLLED_BACK : MemoryProof.CURRENT;
+        }
+        long bootPosition = Math.max(
+                Math.max(recoveredPosition, storedPosition) + 1, TimeUnit.MILLISECONDS.toMicros(wallClockMillis));
         offset = bootPosition - sequence;
         if (image != null) {
             addGap(recoveredPosition, bootPosition + 1);
         }
+    }
+
+    MemoryProof getMemoryProof() {
+        return memoryProof;
     }
 
     long getOffset() {
@@ -76,8 +100,10 @@ final class RollbackDetector {
         volatileEvidenceCount--;
     }
 
+    /** Must precede anything that relies on the batch {@code sequence}. */
     void setDurableSequence(long sequence) {
         durableSequence = sequence;
+        machineMemory.storeValue(getPosition());
     }
 
     long getPeerPosition(String nodeId) {

@@ -11,11 +11,14 @@ import io.orthant.server.replica.LogRecords.PeerPositions;
 import io.orthant.server.replica.LogRecords.ReplicaDeletion;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.LogRecords.ReplicaWrite;
+import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.UnreadableFileException;
 import io.orthant.server.wal.CorruptLogException;
 import io.orthant.server.wal.LogCondition;
 import io.orthant.server.wal.LogReader;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,13 +60,29 @@ final class StoreLoader {
     }
 
     /** @param nodeImage null on an empty disk */
-    record StoredNode(LogReader.Content log, @Nullable NodeImage nodeImage, Collection<StoredReplica> replicas) {}
+    record StoredNode(
+            LogReader.Content log,
+            @Nullable NodeImage nodeImage,
+            @Nullable SoleWitness soleWitness,
+            Collection<StoredReplica> replicas,
+            boolean isLogQuarantined) {
+        /** A quarantined log counts as one, since it no longer tells how many replicas it held. */
+        long countDamagedReplicas() {
+            return isLogQuarantined
+                    ? 1
+                    : replicas.stream()
+                            .filter(replica ->
+                                    replica.state == null || log.condition().isDamaged())
+                            .count();
+        }
+    }
 
     private final Disk disk;
     private final Map<Long, StoredReplica> replicas = new TreeMap<>();
     private final Map<String, Long> peerPositions = new TreeMap<>();
     private final Map<String, SegmentFile> openFiles = new HashMap<>();
     private @Nullable NodeImage nodeImage;
+    private @Nullable SoleWitness soleWitness;
 
     private StoreLoader(Disk disk) {
         this.disk = disk;
@@ -71,7 +90,7 @@ final class StoreLoader {
 
     static StoredNode loadStore(Disk disk, String nodeId) throws IOException {
         try {
-            return new StoreLoader(disk).loadNode(nodeId);
+            return new StoreLoader(disk).loadNode(nodeId, false);
         } catch (CorruptLogException e) {
             LOGGER.error(
                     "{}; moving all data files aside and rebuilding the replicas from their peers", e.getMessage());
@@ -80,14 +99,13 @@ final class StoreLoader {
             for (String name : LogReader.listFiles(disk)) {
                 loader.quarantineLogFile(name);
             }
-            return loader.loadNode(nodeId);
+            return loader.loadNode(nodeId, true);
         }
     }
 
-    private StoredNode loadNode(String nodeId) throws IOException {
-        LogReader.Content log = LogReader.readLog(disk);
+    private StoredNode loadNode(String nodeId, boolean isLogQuarantined) throws IOException {
+        LogReader.Content log = replayLog();
         boolean hasLostEnd = log.condition() == LogCondition.LOST_END;
-        log.records().forEach(bytes -> replayRecord(LogRecords.CODEC.decode(bytes)));
         NodeImage image = nodeImage;
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
@@ -109,7 +127,7 @@ final class StoreLoader {
             }
         }
         return new StoredNode(
-                new LogReader.Content(List.of(), log.sequence(), log.nextFileNumber(), log.condition()),
+                log,
                 image == null
                         ? null
                         : new NodeImage(
@@ -119,7 +137,18 @@ final class StoreLoader {
                                 image.positionOffset(),
                                 image.positionGaps(),
                                 peerPositions),
-                replicas.values());
+                soleWitness,
+                replicas.values(),
+                isLogQuarantined);
+    }
+
+    /** Returns the log's content without its records, whose memory is freed. */
+    private LogReader.Content replayLog() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            LogReader.Content log = LogReader.readLog(disk, arena);
+            log.records().forEach(bytes -> replayRecord(LogRecords.CODEC.decode(bytes)));
+            return new LogReader.Content(List.of(), log.sequence(), log.nextFileNumber(), log.condition());
+        }
     }
 
     private void quarantineFile(String name) throws IOException {
@@ -141,8 +170,10 @@ final class StoreLoader {
         switch (logRecord) {
             case NodeImage image -> {
                 nodeImage = image;
+                soleWitness = null;
                 peerPositions.putAll(image.peerPositions());
             }
+            case SoleWitness witness -> soleWitness = witness;
             case PeerPositions positions -> peerPositions.putAll(positions.positions());
             case ReplicaImage image -> replicas.put(image.image().descriptor().getRangeId(), new StoredReplica(image));
             case ReplicaDeletion deletion -> replicas.remove(deletion.rangeId());
@@ -167,7 +198,7 @@ final class StoreLoader {
                     openFiles.put(stored.name(), file);
                 }
                 files.add(file);
-            } catch (CorruptSegmentException | NoSuchFileException e) {
+            } catch (CorruptSegmentException | NoSuchFileException | UnreadableFileException e) {
                 IdInterval interval = replica.image.descriptor().interval();
                 if (replica.log.getLatestConfiguration().getVoterCount() == 1) {
                     if (hasLostEnd) {

@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The real disk: one directory, which this process locks. */
 public final class DirectoryDisk implements Disk, Closeable {
@@ -32,6 +33,9 @@ public final class DirectoryDisk implements Disk, Closeable {
      * still let the page cache use huge pages.
      */
     private static final int MAX_WRITE_BYTES = 2 << 20;
+
+    /** A buffer holds less than 2 GiB. */
+    private static final long MAX_READ_BYTES = 1 << 30;
 
     /** A large file is flushed in steps, so that its final fsync does not queue ahead of the log's for long. */
     private static final long MAX_UNSYNCED_BYTES = 2L << 20;
@@ -46,6 +50,9 @@ public final class DirectoryDisk implements Disk, Closeable {
     private final FileStore fileStore;
     private final FileChannel lockChannel;
     private final MappingTracker mappings = new MappingTracker();
+
+    /** Files whose fsync failed at the start. The page cache may hold bytes of them that the disk lacks. */
+    private final Map<String, IOException> syncFailures = new ConcurrentHashMap<>();
 
     private DirectoryDisk(Path directory) throws IOException {
         this.directory = directory;
@@ -71,7 +78,7 @@ public final class DirectoryDisk implements Disk, Closeable {
             }
             for (String name : disk.listFiles("")) {
                 if (Files.isRegularFile(directory.resolve(name))) {
-                    PrivateFiles.syncPath(directory.resolve(name));
+                    disk.syncExistingFile(name);
                 }
             }
             PrivateFiles.syncPath(directory);
@@ -107,7 +114,7 @@ public final class DirectoryDisk implements Disk, Closeable {
 
     @Override
     public MemorySegment mapFile(String name) throws IOException {
-        try (FileChannel channel = FileChannel.open(resolveName(name), READ)) {
+        try (FileChannel channel = FileChannel.open(resolveSyncedFile(name), READ)) {
             MemorySegment segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
             mappings.addMapping(name, segment);
             return segment;
@@ -115,11 +122,21 @@ public final class DirectoryDisk implements Disk, Closeable {
     }
 
     @Override
-    public byte @Nullable [] readFile(String name) throws IOException {
-        try {
-            return Files.readAllBytes(resolveName(name));
-        } catch (NoSuchFileException e) {
-            return null;
+    public MemorySegment readFile(String name, Arena arena) throws IOException {
+        Path file = resolveSyncedFile(name);
+        try (FileChannel channel = FileChannel.open(file, READ)) {
+            MemorySegment content = arena.allocate(channel.size());
+            for (long offset = 0; offset < content.byteSize(); offset = channel.position()) {
+                long length = Math.min(content.byteSize() - offset, MAX_READ_BYTES);
+                if (channel.read(content.asSlice(offset, length).asByteBuffer()) < 0) {
+                    throw new EOFException("the file ends at offset " + offset);
+                }
+            }
+            return content;
+        } catch (NoSuchFileException | AccessDeniedException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new UnreadableFileException(name, e);
         }
     }
 
@@ -137,6 +154,7 @@ public final class DirectoryDisk implements Disk, Closeable {
     public void renameFile(String name, String newName) throws IOException {
         Files.move(resolveName(name), resolveName(newName), StandardCopyOption.ATOMIC_MOVE);
         mappings.recordRename(name, newName);
+        syncFailures.remove(newName);
         PrivateFiles.syncPath(directory);
     }
 
@@ -144,6 +162,7 @@ public final class DirectoryDisk implements Disk, Closeable {
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(resolveName(name));
         mappings.recordDeletion(name);
+        syncFailures.remove(name);
     }
 
     @Override
@@ -173,6 +192,24 @@ public final class DirectoryDisk implements Disk, Closeable {
     public void close() throws IOException {
         lockChannel.close();
         OPEN_DIRECTORIES.remove(directory);
+    }
+
+    private void syncExistingFile(String name) throws IOException {
+        try {
+            PrivateFiles.syncPath(directory.resolve(name));
+        } catch (AccessDeniedException e) {
+            throw e;
+        } catch (IOException e) {
+            syncFailures.put(name, e);
+        }
+    }
+
+    private Path resolveSyncedFile(String name) throws IOException {
+        IOException failure = syncFailures.get(name);
+        if (failure != null) {
+            throw new UnreadableFileException(name, failure);
+        }
+        return resolveName(name);
     }
 
     private Path resolveName(String name) throws IOException {

@@ -1,9 +1,12 @@
 package io.orthant.server.runtime;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,20 @@ public interface Disk {
     MemorySegment mapFile(String name) throws IOException;
 
     /** Returns the content of a small file, or null if it does not exist. */
-    byte @Nullable [] readFile(String name) throws IOException;
+    default byte @Nullable [] readFile(String name) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            return readFile(name, arena).toArray(ValueLayout.JAVA_BYTE);
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    /**
+     * Reads a whole file into {@code arena}.
+     *
+     * @throws UnreadableFileException after an I/O error, which a mapping would raise as SIGBUS
+     */
+    MemorySegment readFile(String name, Arena arena) throws IOException;
 
     /** Replaces the content of a small file atomically and durably. */
     void replaceFile(String name, byte[] content) throws IOException;

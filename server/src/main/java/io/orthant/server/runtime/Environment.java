@@ -16,6 +16,7 @@ public record Environment(
         EventLoop loop,
         Workers workers,
         Disk disk,
+        MachineMemory machineMemory,
         RandomGenerator random,
         MeterRegistry metrics,
         long heapBytes,

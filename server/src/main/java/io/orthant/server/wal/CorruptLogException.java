@@ -9,4 +9,8 @@ public final class CorruptLogException extends IOException {
     public CorruptLogException(String message) {
         super(message);
     }
+
+    CorruptLogException(IOException cause) {
+        super(cause.getMessage(), cause);
+    }
 }

@@ -2,6 +2,7 @@ package io.orthant.server.wal;
 
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,6 +17,7 @@ final class EndMarker {
     static final String FILE_NAME = "log-end";
 
     private static final int VERSION = 1;
+    private static final String TEMPORARY_FILE_NAME = "." + FILE_NAME + ".tmp";
     private static final int FILE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     private final Disk disk;
@@ -25,9 +27,14 @@ final class EndMarker {
         this.disk = disk;
     }
 
-    /** Returns 0 if the file is missing or damaged. */
+    /** Returns 0 if the file is missing, damaged or unreadable. */
     static long readSequence(Disk disk) throws IOException {
-        byte[] bytes = disk.readFile(FILE_NAME);
+        byte[] bytes;
+        try {
+            bytes = disk.readFile(FILE_NAME);
+        } catch (UnreadableFileException e) {
+            return 0;
+        }
         if (bytes == null || bytes.length != FILE_BYTES) {
             return 0;
         }
@@ -38,12 +45,15 @@ final class EndMarker {
 
     void writeSequence(long sequence) throws IOException {
         if (file == null) {
-            file = disk.createFile(FILE_NAME);
+            // A crash must not leave the log without a marker, which would count as damage.
+            file = disk.createFile(TEMPORARY_FILE_NAME);
             file.write(encodeSequence(sequence));
+            file.sync();
+            disk.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
         } else {
             file.overwriteStart(encodeSequence(sequence));
+            file.sync();
         }
-        file.sync();
     }
 
     private static ByteBuffer encodeSequence(long sequence) {

@@ -6,8 +6,12 @@ public enum LogCondition {
     INTACT,
     /** The newest file is not the one that was written, so the directory may be an old copy. */
     COPIED,
-    /** The last batch is invalid, and no intact marker shows whether it was torn or damaged. */
-    INVALID_END,
+    /** No intact marker shows whether the last intact batch is also the last fsynced one. */
+    UNKNOWN_END,
     /** The log ends before a batch that was fsynced. */
-    LOST_END
+    LOST_END;
+
+    public boolean isDamaged() {
+        return this == UNKNOWN_END || this == LOST_END;
+    }
 }

@@ -2,8 +2,10 @@ package io.orthant.server.wal;
 
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.UnreadableFileException;
 import io.orthant.server.wal.LogFormat.Header;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -33,9 +35,13 @@ public final class LogReader {
         }
     }
 
+    /** An intact log of an earlier version may have no end marker. */
+    private static final int FIRST_VERSION_WITH_MARKER = 2;
+
     private LogReader() {}
 
-    public static Content readLog(Disk disk) throws IOException {
+    /** The returned records live in {@code arena}. */
+    public static Content readLog(Disk disk, Arena arena) throws IOException {
         List<String> names = listFiles(disk);
         if (names.isEmpty()) {
             return Content.EMPTY;
@@ -44,7 +50,7 @@ public final class LogReader {
         long markedSequence = EndMarker.readSequence(disk);
         boolean hasInvalidEnd = false;
         for (String name : names.reversed()) {
-            LogFile file = readFile(disk, name);
+            LogFile file = readFile(disk, name, arena);
             List<Batch> batches = file.batches();
             hasInvalidEnd |= markedSequence == 0 && file.hasTrailingData();
             if (batches.isEmpty()) {
@@ -56,7 +62,7 @@ public final class LogReader {
                 if (!names.contains(olderName)) {
                     throw new CorruptLogException("log file " + olderName + " is missing");
                 }
-                List<Batch> olderBatches = readFile(disk, olderName).batches();
+                List<Batch> olderBatches = readFile(disk, olderName, arena).batches();
                 long nextSequence = batches.getFirst().header().sequence();
                 if (olderBatches.isEmpty() || olderBatches.getLast().header().sequence() != nextSequence - 1) {
                     throw new CorruptLogException("log file " + olderName + " lacks batch " + (nextSequence - 1));
@@ -66,10 +72,10 @@ public final class LogReader {
             LogCondition condition = LogCondition.INTACT;
             if (last.sequence() < markedSequence) {
                 condition = LogCondition.LOST_END;
+            } else if (hasInvalidEnd || (markedSequence == 0 && last.version() >= FIRST_VERSION_WITH_MARKER)) {
+                condition = LogCondition.UNKNOWN_END;
             } else if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
                 condition = LogCondition.COPIED;
-            } else if (hasInvalidEnd) {
-                condition = LogCondition.INVALID_END;
             }
             return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition);
         }
@@ -84,8 +90,13 @@ public final class LogReader {
         return disk.listFiles(LogFormat.FILE_PREFIX);
     }
 
-    private static LogFile readFile(Disk disk, String name) throws IOException {
-        MemorySegment file = disk.mapFile(name);
+    private static LogFile readFile(Disk disk, String name, Arena arena) throws IOException {
+        MemorySegment file;
+        try {
+            file = disk.readFile(name, arena);
+        } catch (UnreadableFileException e) {
+            throw new CorruptLogException(e);
+        }
         List<Batch> batches = new ArrayList<>();
         long offset = 0;
         while (offset + LogFormat.HEADER_BYTES <= file.byteSize()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.runtime.DirectoryDisk;
+import io.orthant.server.runtime.SharedMemoryFile;
 import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.security.SecurityOptions;
 import java.io.IOException;
@@ -67,6 +68,7 @@ class NodeTest {
             assertThatThrownBy(() -> Node.start(options)).hasMessageContaining("cannot listen on");
         }
         DirectoryDisk.open(directory).close();
+        SharedMemoryFile.deleteFile(directory);
     }
 
     private NodeAddresses resolveAddresses(String listenAddress, String advertisedAddress, SecurityOptions security)

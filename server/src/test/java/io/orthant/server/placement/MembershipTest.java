@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     @Test
@@ -134,14 +137,20 @@ class MembershipTest {
                 .hasMessageContaining("controller is unreachable");
     }
 
-    @Test
-    void singleNodeSurvivesDamageToEitherOfItsPlacementFiles() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleNodeSurvivesDamageToEitherOfItsPlacementFiles(boolean isUnreadable) {
         for (String fileName : List.of("cluster-identity", "cluster-directory")) {
             PlacementCluster cluster = PlacementCluster.found(7, 1, 0);
             cluster.await(cluster.addUsers("a", new long[] {1}));
 
             cluster.killNode("n0");
-            cluster.getNode("n0").machine().getDisk().flipBit(fileName);
+            SimulatedDisk disk = cluster.getNode("n0").machine().getDisk();
+            if (isUnreadable) {
+                disk.makeUnreadable(fileName);
+            } else {
+                disk.flipBit(fileName);
+            }
             cluster.restartNode("n0");
 
             cluster.waitUntil(() -> cluster.getView("n0").isReady());

@@ -19,6 +19,15 @@ class DirectoryDiskTest {
     Path directory;
 
     @Test
+    void reportsAFailedReadAsAnUnreadableFile() throws IOException {
+        // A directory opens like a file, and then each read fails.
+        Files.createDirectories(directory.resolve("state/entry"));
+        try (DirectoryDisk disk = DirectoryDisk.open(directory)) {
+            assertThatThrownBy(() -> disk.readFile("state")).isInstanceOf(UnreadableFileException.class);
+        }
+    }
+
+    @Test
     void refusesASecondOpenUntilClosed() throws IOException {
         try (DirectoryDisk disk = DirectoryDisk.open(directory.resolve("a/b"))) {
             disk.replaceFile("state", new byte[] {1});

@@ -1,6 +1,7 @@
 package io.orthant.server.simulated;
 
 import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -40,6 +41,7 @@ public final class SimulatedDisk {
         byte[] bytes = new byte[0];
         int size;
         int syncedSize;
+        boolean isUnreadable;
         /** The durable content of the first bytes, if they were overwritten since the last sync. */
         byte @Nullable [] syncedStart;
 
@@ -149,6 +151,11 @@ public final class SimulatedDisk {
         inode.bytes = content.clone();
         inode.size = content.length;
         inode.markSynced();
+    }
+
+    /** Makes every later read of the file fail, also after a restart, as a bad sector does. */
+    public void makeUnreadable(String name) {
+        files.get(name).isUnreadable = true;
     }
 
     /** Flips one random bit of a nonempty file. Existing mappings keep the old content. */
@@ -264,16 +271,22 @@ public final class SimulatedDisk {
 
         @Override
         public MemorySegment mapFile(String name) throws IOException {
-            Inode inode = getInode(name);
-            MemorySegment mapping = Arena.ofAuto().allocate(inode.size, 64);
-            MemorySegment.copy(inode.bytes, 0, mapping, ValueLayout.JAVA_BYTE, 0, inode.size);
-            return mapping.asReadOnly();
+            if (getInode(name).isUnreadable) {
+                throw new InternalError("SIGBUS in the mapping of " + name);
+            }
+            return readFile(name, Arena.ofAuto()).asReadOnly();
         }
 
         @Override
-        public byte @Nullable [] readFile(String name) {
-            Inode inode = files.get(name);
-            return inode == null ? null : Arrays.copyOf(inode.bytes, inode.size);
+        public MemorySegment readFile(String name, Arena arena) throws IOException {
+            Inode inode = getInode(name);
+            if (inode.isUnreadable) {
+                // Not an InjectedIoException, since a node must survive it.
+                throw new UnreadableFileException(name, new IOException("Input/output error"));
+            }
+            MemorySegment content = arena.allocate(inode.size, 64);
+            MemorySegment.copy(inode.bytes, 0, content, ValueLayout.JAVA_BYTE, 0, inode.size);
+            return content;
         }
 
         @Override

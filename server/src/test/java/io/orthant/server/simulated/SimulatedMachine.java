@@ -2,16 +2,18 @@ package io.orthant.server.simulated;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.server.runtime.MachineMemory;
 import org.jspecify.annotations.Nullable;
 
-/** A host: a disk and a wall clock, which outlive the node's processes. */
-public final class SimulatedMachine {
+/** A host: a disk, shared memory and a wall clock, which outlive the node's processes. */
+public final class SimulatedMachine implements MachineMemory {
     private static final long DEFAULT_HEAP_BYTES = 256L << 20;
 
     private final Simulation simulation;
     private final String nodeId;
     private final SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
+    private long memoryValue;
     private long wallClockOffsetMillis = 1_800_000_000_000L;
     private long maxWorkerDelayNanos = 500_000;
 
@@ -31,6 +33,19 @@ public final class SimulatedMachine {
 
     public SimulatedDisk getDisk() {
         return disk;
+    }
+
+    @Override
+    public long loadValue() {
+        return memoryValue;
+    }
+
+    @Override
+    public void storeValue(long value) {
+        // The task in which the power fails runs to its end.
+        if (findProcess() != null) {
+            memoryValue = value;
+        }
     }
 
     /** Returns the running process, or null if it has stopped. */
@@ -60,12 +75,13 @@ public final class SimulatedMachine {
         }
     }
 
-    /** Stops the process without closing its connections, and loses or tears its unsynced writes. */
+    /** Stops the process without closing its connections, clears the memory, and loses or tears its unsynced writes. */
     public void cutPower() {
         simulation.trace(() -> nodeId + " loses power");
         if (process != null) {
             process.stop();
         }
+        memoryValue = 0;
         disk.loseUnsyncedWrites();
     }
 

@@ -33,6 +33,7 @@ public final class SimulatedProcess {
                 new Loop(),
                 new DelayedWorkers(),
                 machine.getDisk().open(this::isAlive, machine::cutPower),
+                machine,
                 random.split(),
                 metrics,
                 heapBytes,

@@ -8,6 +8,7 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -125,14 +126,16 @@ class WriteAheadLogTest {
     }
 
     @Test
-    void ignoresADamagedOrMissingMarker() throws IOException {
+    void reportsADamagedUnreadableOrMissingMarker() throws IOException {
         writeItems(2, Long.MAX_VALUE);
         byte[] marker = environment.disk().readFile(EndMarker.FILE_NAME);
         marker[1]++;
         machine.getDisk().setContent(EndMarker.FILE_NAME, marker);
-        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
+        assertThat(readCondition()).isEqualTo(LogCondition.UNKNOWN_END);
+        machine.getDisk().makeUnreadable(EndMarker.FILE_NAME);
+        assertThat(readCondition()).isEqualTo(LogCondition.UNKNOWN_END);
         environment.disk().deleteFile(EndMarker.FILE_NAME);
-        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
+        assertThat(readCondition()).isEqualTo(LogCondition.UNKNOWN_END);
     }
 
     @ParameterizedTest
@@ -143,13 +146,11 @@ class WriteAheadLogTest {
         String name = LogReader.listFiles(environment.disk()).getLast();
         byte[] content = environment.disk().readFile(name);
         byte[] preallocated = Arrays.copyOf(content, content.length + SECTOR_BYTES);
-        machine.getDisk().setContent(name, preallocated);
-        assertThat(readCondition()).isEqualTo(LogCondition.INTACT);
         for (int offset = content.length - BATCH_BYTES; offset < content.length - LogFormat.ALIGNMENT; offset++) {
             byte[] damaged = preallocated.clone();
             damaged[offset] ^= 4;
             machine.getDisk().setContent(name, damaged);
-            assertThat(readCondition()).isEqualTo(LogCondition.INVALID_END);
+            assertThat(readCondition()).isEqualTo(LogCondition.UNKNOWN_END);
         }
     }
 
@@ -198,11 +199,11 @@ class WriteAheadLogTest {
     }
 
     private LogCondition readCondition() throws IOException {
-        return LogReader.readLog(environment.disk()).condition();
+        return LogReader.readLog(environment.disk(), Arena.ofAuto()).condition();
     }
 
     private List<Integer> readNumbers() throws IOException {
-        return LogReader.readLog(environment.disk()).records().stream()
+        return LogReader.readLog(environment.disk(), Arena.ofAuto()).records().stream()
                 .map(bytes -> ((Item) CODEC.decode(bytes)).number())
                 .toList();
     }

@@ -239,6 +239,7 @@ public final class TestCluster implements AutoCloseable {
     public void close() throws IOException {
         client.close();
         getNodeIds().forEach(cluster::killNode);
+        cluster.close();
         network.close();
     }
 

@@ -18,9 +18,6 @@ final class SeedRun {
 
     private static final long MAX_AVAILABILITY_LATENCY_NANOS = 5_000_000;
 
-    /** An election, and the second after which a node has persisted what it heard. */
-    private static final Duration WITNESS_DELAY = Duration.ofMillis(2500);
-
     private final RunStatistics statistics;
     private final long maxLatencyNanos;
     private final SimulatedCluster.Settings settings;
@@ -28,6 +25,7 @@ final class SeedRun {
     private final Simulation simulation;
     private final CheckedCluster clients;
     private final RandomGenerator random;
+    private boolean hasUndetectableRollback;
 
     SeedRun(long seed, RunStatistics statistics) {
         this.statistics = statistics;
@@ -52,6 +50,18 @@ final class SeedRun {
 
     /** @throws AssertionError if a check fails or a node halts without an injected cause */
     void run() {
+        try {
+            runPhases();
+        } catch (AssertionError error) {
+            // Writes may then be lost and a range may stop, but a node that halts still fails the run.
+            if (!hasUndetectableRollback || !(error instanceof Violation || error.getCause() instanceof Violation)) {
+                throw error;
+            }
+            statistics.incrementCounter("violations after an undetectable rollback");
+        }
+    }
+
+    private void runPhases() {
         tracePhase("founding with " + settings);
         FaultInjector faults = new FaultInjector(cluster, statistics);
         if (random.nextInt(8) == 0) {
@@ -155,29 +165,36 @@ final class SeedRun {
         SimulatedNode laggard = cluster.drawNode(random);
         boolean hasLaggard = laggard != target && random.nextBoolean();
         boolean cutsPower = random.nextInt(4) == 0;
-        if (hasLaggard || !loss.hasLocalEvidence || loss == Loss.ERASED_LOG) {
+        boolean reboots = cutsPower || random.nextBoolean();
+        boolean hasLocalEvidence = loss != Loss.BLOCK_SNAPSHOT || !reboots;
+        RollbackObserver rollback = new RollbackObserver(simulation, target);
+        if (hasLaggard || loss == Loss.BLOCK_SNAPSHOT || loss == Loss.ERASED_LOG) {
             runForUpTo(1);
+            rollback.markEndOfFaults();
             recoverUnderLoad(faults, workload);
         }
         if (hasLaggard) {
             simulation.getNetwork().isolateNode(laggard.getNodeId());
-            if (!loss.hasLocalEvidence) {
-                // Followers do not hear from each other, so until an election a lagging leader is the only witness.
-                simulation.runFor(WITNESS_DELAY);
-            }
         }
         runForUpTo(3);
         tracePhase(loss + " on " + target + (hasLaggard ? " while " + laggard + " lags" : ""));
         statistics.incrementCounter("loss " + loss);
         // After a power loss, the peers know of the target only what they had made durable.
-        List<SimulatedNode> stoppedNodes = cutsPower ? cluster.getNodes() : List.of();
+        List<SimulatedNode> stoppedNodes = cutsPower ? cluster.getNodes() : reboots ? List.of(target) : List.of();
+        if (!hasLocalEvidence) {
+            rollback.observeEvidence(hasLaggard ? laggard.getNodeId() : null);
+        }
         stoppedNodes.forEach(node -> node.getMachine().cutPower());
         injector.restartWithLoss(loss, random);
         stoppedNodes.forEach(SimulatedNode::start);
-        if (!loss.hasLocalEvidence) {
+        if (!hasLocalEvidence) {
             cluster.waitUntilNoDefect(
                     () -> target.findCore().getReplicas().isStarted() ? null : "node " + target + " does not start",
                     Duration.ofSeconds(30));
+            if (rollback.isUndetectable()) {
+                statistics.incrementCounter("undetectable rollbacks");
+                hasUndetectableRollback = true;
+            }
         }
         if (hasLaggard) {
             separateNodes(List.of(target, laggard));

@@ -6,25 +6,22 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
- * Restarts one node on an empty, corrupt or old disk (I6). The caller keeps the limits of the guarantee: no other node
- * has lost state, and for a loss that leaves no local evidence the node's peers are reachable when it starts.
+ * Restarts one node on an empty, corrupt, unreadable or old disk (I6). The caller keeps the limits of the guarantee: no other node
+ * has lost state, and after a loss that leaves no local evidence, at most one peer is unreachable when the node starts.
  */
 final class StateLossInjector {
     enum Loss {
-        EMPTY_DISK(true),
-        FILE_COPY(true),
-        DAMAGED_SEGMENT(true),
-        MISSING_SEGMENT(true),
-        DAMAGED_LOG(true),
+        EMPTY_DISK,
+        FILE_COPY,
+        DAMAGED_SEGMENT,
+        MISSING_SEGMENT,
+        DAMAGED_LOG,
         /** A zeroed sector, a truncated file or a missing one. */
-        ERASED_LOG(true),
-        BLOCK_SNAPSHOT(false);
-
-        final boolean hasLocalEvidence;
-
-        Loss(boolean hasLocalEvidence) {
-            this.hasLocalEvidence = hasLocalEvidence;
-        }
+        ERASED_LOG,
+        /** Reads fail in some of the log's files and the small state files. */
+        READ_ERRORS,
+        /** Only the machine's memory and other nodes can reveal it. */
+        BLOCK_SNAPSHOT
     }
 
     private final SimulatedNode node;
@@ -49,6 +46,10 @@ final class StateLossInjector {
             case BLOCK_SNAPSHOT -> disk.restoreImage(oldImage, true);
             case DAMAGED_SEGMENT -> drawFile("segment-", false, random).ifPresent(disk::flipBit);
             case MISSING_SEGMENT -> drawFile("segment-", false, random).ifPresent(disk::deleteFile);
+            case READ_ERRORS ->
+                disk.listFiles().stream()
+                        .filter(name -> !name.startsWith("segment-") && random.nextBoolean())
+                        .forEach(disk::makeUnreadable);
             case DAMAGED_LOG, ERASED_LOG -> damageLog(loss, random);
         }
         node.start();
@@ -62,13 +63,13 @@ final class StateLossInjector {
             int offset = isAtEnd ? disk.getFileSize(name) - 1 : random.nextInt(disk.getFileSize(name));
             if (loss == Loss.DAMAGED_LOG) {
                 disk.damageSector(name, offset);
-                if (random.nextInt(4) == 0) {
-                    drawFile("log-end", true, random).ifPresent(disk::flipBit);
-                }
             } else if (random.nextInt(4) == 0) {
                 disk.deleteFile(name);
             } else {
                 disk.eraseSector(name, offset);
+            }
+            if (random.nextInt(4) == 0) {
+                drawFile("log-end", true, random).ifPresent(disk::flipBit);
             }
         });
     }

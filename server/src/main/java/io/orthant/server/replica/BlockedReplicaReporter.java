@@ -1,0 +1,55 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.RaftNode;
+import io.orthant.raft.StateLoss;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the cause and the remedy for each replica whose own state keeps it from serving. */
+final class BlockedReplicaReporter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BlockedReplicaReporter.class);
+
+    /** With a check each second, an unchanged message repeats every minute. */
+    private static final int CHECKS_PER_MESSAGE = 60;
+
+    private Map<String, List<Long>> reportedRangeIds = Map.of();
+    private long checkCount;
+
+    void checkReplicas(Collection<Replica> replicas, RecoveryController recovery) {
+        Map<String, List<Long>> rangeIdsByCause = new TreeMap<>();
+        for (Replica replica : replicas) {
+            String cause = findCause(replica.getRaft(), recovery.findAwaitedWitness(replica));
+            if (cause != null) {
+                rangeIdsByCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(replica.getRangeId());
+            }
+        }
+        if (++checkCount % CHECKS_PER_MESSAGE == 0 || !rangeIdsByCause.equals(reportedRangeIds)) {
+            reportedRangeIds = rangeIdsByCause;
+            rangeIdsByCause.forEach((cause, rangeIds) -> LOGGER.error("The replicas of ranges {} {}", rangeIds, cause));
+        }
+    }
+
+    private static @Nullable String findCause(RaftNode raft, @Nullable String awaitedNodeId) {
+        if (raft.hasDiverged()) {
+            return "have stopped, because replicas of one range have committed different writes after a disk was rolled back."
+                    + " Restore a backup, or restart all nodes of these ranges with --accept-data-loss to keep the newest history";
+        }
+        if (awaitedNodeId != null) {
+            return "wait for node " + awaitedNodeId
+                    + ", which alone can tell after this reboot whether the disk was rolled back."
+                    + " Start that node, or restart this one with --accept-data-loss if its disk is current";
+        }
+        if (raft.getStateLossAt(Long.MAX_VALUE) == StateLoss.CERTAIN
+                && raft.getLog().getLatestConfiguration().members().size() == 1) {
+            return "may lack acknowledged writes, and have no peers to recover from."
+                    + " Restore a backup, or restart this node with --accept-data-loss";
+        }
+        return null;
+    }
+}

@@ -1,0 +1,221 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.server.simulated.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unreadable files, and disks that are rolled back in place. {@link #stopNode} is a reboot, which clears the machine's memory. */
+class DiskFaultTest extends ReplicaHostFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"wal-", "log-end"})
+    void recoversFromAnUnreadableFileAndReportsIt(String prefix) {
+        addUsers(0, 100);
+        stopNode("n2");
+        listFiles("n2", prefix).forEach(getDisk("n2")::makeUnreadable);
+        startNode("n2");
+        awaitCount(0, 100, "n2");
+        assertThat(getDamageCount("n2")).isPositive();
+
+        restartNode("n2");
+        awaitCount(0, 100, "n2");
+        assertThat(getDamageCount("n2")).isZero();
+    }
+
+    @Test
+    void reportsASegmentThatIsFoundDamagedAtTheStart() {
+        addUsers(0, 1000);
+        stopNode("n2");
+        listFiles("n2", "segment-").forEach(getDisk("n2")::flipBit);
+        startNode("n2");
+        awaitCount(0, 1000, "n2");
+        assertThat(getDamageCount("n2")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyReplicaWithADamagedLastBatchAndNoMarkerRefusesToServe(boolean isCopied) {
+        changeMembers(0, "n1");
+        addUsers(0, 10);
+        stopNode("n1");
+        editNewestLogFile("n1", content -> overwriteEnd(content, (byte) 0x5A));
+        getDisk("n1").deleteFile("log-end");
+        restoreNode("n1", getDisk("n1").copyImage(), !isCopied);
+        assertNoAttestation("n1");
+
+        acceptsDataLoss = true;
+        restartNode("n1");
+        awaitCount(0, 9, "n1");
+    }
+
+    @Test
+    void onlyReplicaWithoutAMarkerServesIfMemoryProvesItsLogComplete() {
+        changeMembers(0, "n1");
+        addUsers(0, 10);
+        machines.get("n1").killProcess();
+        getDisk("n1").makeUnreadable("log-end");
+        startNode("n1");
+        awaitCount(0, 10, "n1");
+    }
+
+    @Test
+    void memoryRevealsARollbackThatNoReachableNodeKnowsOf() {
+        SimulatedDisk.Image oldDisk = copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
+        machines.get("n2").killProcess();
+        getDisk("n2").restoreImage(oldDisk, true);
+        startNode("n2");
+        assertRangeWaitsForFormerLeader();
+    }
+
+    @Test
+    void nodeOutsideTheGroupRevealsARollbackAfterAReboot() {
+        clusterNodeIds = List.copyOf(machines.keySet());
+        restoreNode("n2", copyDiskAndWriteWithoutThirdReplica(Duration.ZERO), true);
+        assertRangeWaitsForFormerLeader();
+    }
+
+    @Test
+    void rebootedNodeWaitsForItsSoleWitnessAlsoAfterAnotherRestart() {
+        restoreNode("n2", copyDiskAndWriteWithoutThirdReplica(Duration.ofSeconds(4)), true);
+        assertNoAttestation("n2");
+        machines.get("n2").killProcess();
+        startNode("n2");
+        assertRangeWaitsForFormerLeader();
+    }
+
+    @Test
+    void nodeThatReceivesNoPositionsIsNoWitness() {
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation
+                .getNetwork()
+                .setInterceptor(
+                        (senderNodeId, receiverNodeId, _) -> senderNodeId.equals("n2") && receiverNodeId.equals("n3")
+                                ? Duration.ofHours(1).toNanos()
+                                : 0);
+        addUsers(0, 1);
+        simulation.runFor(Duration.ofSeconds(7));
+        stopNode("n1");
+        simulation.getNetwork().setInterceptor(null);
+        restartNode("n2");
+        assertNoAttestation("n2");
+    }
+
+    @Test
+    void restartWithoutARebootDoesNotWaitForTheSoleWitness() {
+        copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
+        machines.get("n2").killProcess();
+        startNode("n2");
+        assertRangeServesWithoutFormerLeader();
+    }
+
+    @Test
+    void rebootWithTwoWitnessesDoesNotWait() {
+        clusterNodeIds = List.copyOf(machines.keySet());
+        copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
+        stopNode("n4");
+        restartNode("n2");
+        assertRangeServesWithoutFormerLeader();
+    }
+
+    @Test
+    void operatorEndsTheWait() {
+        copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
+        restartNode("n2");
+        assertNoAttestation("n2");
+        acceptsDataLoss = true;
+        restartNode("n2");
+        assertRangeServesWithoutFormerLeader();
+    }
+
+    @Test
+    void waitingReplicaRecoversFromAMajorityWithoutItsWitness() {
+        stopNode("n3");
+        addUsers(0, 10);
+        simulation.runFor(Duration.ofSeconds(4));
+        stopNode("n2");
+        startNode("n3");
+        changeMembers(0, "n2", "n3", "n4");
+        stopNode("n1");
+        startNode("n2");
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
+        awaitCount(0, 10, "n2");
+    }
+
+    /** The second history is shorter than the first, about as long, or longer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 19, 40})
+    void divergedRangeStopsUntilTheLossIsAcceptedAndItsNodesKeepRunning(int laterUserCount) {
+        restoreNode("n2", copyDiskAndWriteWithoutThirdReplica(Duration.ZERO), true);
+        addUsers(0, laterUserCount);
+        startNode("n1");
+        List<String> nodeIds = List.of("n1", "n2", "n3");
+        nodeIds.forEach(this::assertNoAttestation);
+        nodeIds.forEach(this::restartNode);
+        nodeIds.forEach(this::assertNoAttestation);
+        assertThat(hosts.get("n1").findReplica(RangeDescriptor.SYSTEM_RANGE_ID).isLeader())
+                .isTrue();
+
+        acceptsDataLoss = true;
+        nodeIds.forEach(this::restartNode);
+        awaitCount(0, laterUserCount, "n1", "n2", "n3");
+    }
+
+    /**
+     * Stops n3, copies the disk of n2 after {@code copyDelay}, adds 20 users, and replaces the leader n1 by n3. So n3 knows no
+     * position that the returned copy lacks.
+     */
+    private SimulatedDisk.Image copyDiskAndWriteWithoutThirdReplica(Duration copyDelay) {
+        simulation.runFor(Duration.ofSeconds(3));
+        stopNode("n3");
+        simulation.runFor(copyDelay);
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        addUsers(0, 20);
+        simulation.runFor(Duration.ofSeconds(10));
+        stopNode("n1");
+        startNode("n3");
+        return oldDisk;
+    }
+
+    private void assertRangeWaitsForFormerLeader() {
+        assertNoAttestation("n2");
+        assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
+        startNode("n1");
+        awaitCount(0, 20, "n1", "n2", "n3");
+    }
+
+    private void assertRangeServesWithoutFormerLeader() {
+        assertThat(addUser(0, 20)).isEqualTo(Outcome.DONE);
+        awaitCount(0, 21, "n2", "n3");
+    }
+
+    private void assertNoAttestation(String nodeId) {
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get(nodeId).findReplica(0).attest())
+                .as("attestation of %s", nodeId)
+                .isNull();
+    }
+
+    private SimulatedDisk getDisk(String nodeId) {
+        return machines.get(nodeId).getDisk();
+    }
+
+    private List<String> listFiles(String nodeId, String prefix) {
+        return getDisk(nodeId).listFiles().stream()
+                .filter(name -> name.startsWith(prefix))
+                .toList();
+    }
+
+    private double getDamageCount(String nodeId) {
+        return processes
+                .get(nodeId)
+                .getEnvironment()
+                .metrics()
+                .counter("orthant.replica.damaged")
+                .count();
+    }
+}

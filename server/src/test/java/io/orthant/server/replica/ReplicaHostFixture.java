@@ -1,0 +1,205 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.simulated.SimulatedDisk;
+import io.orthant.server.simulated.SimulatedMachine;
+import io.orthant.server.simulated.SimulatedProcess;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Drives replicas directly, without coordinators or placement. Range 0 starts on n1, its leader, n2 and n3. */
+abstract class ReplicaHostFixture {
+    static final RecordCodec CODEC = new RecordCodec(ReplicaMessages.TYPES);
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
+    static final long HEAP_BYTES = 512 << 10;
+    static final int BATCH_HEADER_BYTES = 56;
+    static final long CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
+    static final Plan PLAN = Plan.compile(ExpressionParser.parse("a"));
+
+    final Simulation simulation = new Simulation(7, CODEC);
+    final Map<String, SimulatedMachine> machines = new TreeMap<>();
+    final Map<String, ReplicaHost> hosts = new TreeMap<>();
+    final Map<String, SimulatedProcess> processes = new TreeMap<>();
+    List<String> clusterNodeIds = List.of();
+    long sequence;
+    boolean acceptsDataLoss;
+
+    @BeforeEach
+    void foundCluster() {
+        for (String nodeId : List.of("n1", "n2", "n3", "n4")) {
+            machines.put(nodeId, simulation.addMachine(nodeId));
+            startNode(nodeId);
+        }
+        hosts.get("n1").foundCluster(() -> {});
+        changeMembers(0, "n1", "n2", "n3");
+    }
+
+    CompletableFuture<Outcome> startProposal(String nodeId, Write write) {
+        CompletableFuture<Outcome> result = new CompletableFuture<>();
+        hosts.get(nodeId).findReplica(0).proposeWrite(write, (outcome, _) -> result.complete(outcome));
+        return result;
+    }
+
+    void startNode(String nodeId) {
+        SimulatedProcess process = machines.get(nodeId).startProcess(HEAP_BYTES, new SimpleMeterRegistry());
+        ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), acceptsDataLoss);
+        host.setClusterNodeIds(() -> clusterNodeIds);
+        hosts.put(nodeId, host);
+        processes.put(nodeId, process);
+        host.start();
+    }
+
+    void stopNode(String nodeId) {
+        machines.get(nodeId).cutPower();
+        hosts.remove(nodeId);
+    }
+
+    /** {@code isDropped} receives the ID of the receiving node. */
+    void dropEnvelopes(BiPredicate<String, Envelope> isDropped) {
+        simulation.getNetwork().setRewriter((_, receiverNodeId, message) -> {
+            if (!(message instanceof RaftFrame frame)) {
+                return message;
+            }
+            List<Envelope> envelopes = frame.envelopes().stream()
+                    .filter(envelope -> !isDropped.test(receiverNodeId, envelope))
+                    .toList();
+            return new RaftFrame(
+                    frame.bootId(), frame.echoedBootId(), frame.position(), frame.seenPosition(), envelopes);
+        });
+    }
+
+    void editNewestLogFile(String nodeId, UnaryOperator<byte[]> edit) {
+        SimulatedDisk disk = machines.get(nodeId).getDisk();
+        String name = disk.listFiles().stream()
+                .filter(file -> file.startsWith("wal-"))
+                .toList()
+                .getLast();
+        disk.setContent(name, edit.apply(disk.getContent(name)));
+    }
+
+    static byte[] overwriteEnd(byte[] content, byte fillByte) {
+        Arrays.fill(content, content.length - 24, content.length, fillByte);
+        return content;
+    }
+
+    void restartNode(String nodeId) {
+        stopNode(nodeId);
+        startNode(nodeId);
+    }
+
+    void restoreNode(String nodeId, SimulatedDisk.Image image, boolean keepsFileIdentity) {
+        stopNode(nodeId);
+        machines.get(nodeId).getDisk().restoreImage(image, keepsFileIdentity);
+        startNode(nodeId);
+    }
+
+    /** The first frame starts the handshake, and the second carries the position. */
+    void exchangePositions(String senderNodeId, String receiverNodeId) {
+        for (int frameIndex = 0; frameIndex < 2; frameIndex++) {
+            hosts.get(senderNodeId).getChannel().sendPosition(receiverNodeId);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    Outcome callLeader(long rangeId, BiConsumer<LocalReplica, Consumer<Outcome>> call) {
+        for (int attempt = 0; attempt < 400; attempt++) {
+            for (ReplicaHost host : hosts.values()) {
+                LocalReplica replica = host.findReplica(rangeId);
+                if (replica != null && replica.isLeader()) {
+                    CompletableFuture<Outcome> result = new CompletableFuture<>();
+                    call.accept(replica, result::complete);
+                    Outcome outcome = simulation.awaitResult(result);
+                    if (outcome != Outcome.BUSY && outcome != Outcome.NOT_LEADER && outcome != Outcome.UNKNOWN) {
+                        return outcome;
+                    }
+                }
+            }
+            simulation.runFor(Duration.ofMillis(50));
+        }
+        throw new AssertionError("no leader of range " + rangeId + " accepted the call");
+    }
+
+    void changeMembers(long rangeId, String... nodeIds) {
+        assertThat(callLeader(rangeId, (leader, callback) -> leader.changeMembers(Set.of(nodeIds), callback)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    void split(long chunkIndex) {
+        assertThat(callLeader(0, (leader, callback) -> leader.proposeSplit(chunkIndex * CHUNK_SIZE, callback)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    /** Stops the node, then splits off range 1 with 10 users. The 3,000 users of range 0 truncate its log. */
+    void splitAndTruncateLogWithout(String nodeId) {
+        stopNode(nodeId);
+        simulation.runFor(Duration.ofSeconds(2));
+        split(1);
+        addUsers(0, 3000);
+        addUsers(1, 10);
+    }
+
+    static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long... userIds) {
+        byte[] batch = new UpdateBatch.Builder()
+                .append(kind, "a", IdSet.of(userIds))
+                .build()
+                .getBytes();
+        return new Write(interval, "producer", sequence, new Operation.Update(batch));
+    }
+
+    Outcome propose(long rangeId, Write write) {
+        return callLeader(
+                rangeId, (leader, callback) -> leader.proposeWrite(write, (outcome, _) -> callback.accept(outcome)));
+    }
+
+    Outcome addUser(long rangeId, long userId) {
+        sequence++;
+        return callLeader(
+                rangeId,
+                (leader, callback) -> leader.proposeWrite(
+                        createWrite(leader.getDescriptor().interval(), sequence, UpdateBatch.Kind.ADD, userId),
+                        (outcome, _) -> callback.accept(outcome)));
+    }
+
+    void addUsers(long rangeId, int userCount) {
+        for (int offset = 0; offset < userCount; offset++) {
+            assertThat(addUser(rangeId, rangeId * CHUNK_SIZE + offset)).isEqualTo(Outcome.DONE);
+        }
+    }
+
+    void awaitCount(long rangeId, long expectedCount, String... nodeIds) {
+        for (String nodeId : nodeIds) {
+            simulation.waitUntil(
+                    () -> {
+                        LocalReplica replica = hosts.get(nodeId).findReplica(rangeId);
+                        return replica != null
+                                && replica.attest() != null
+                                && Evaluator.getForCurrentThread()
+                                                .count(PLAN, replica.getView().data(), IdInterval.ALL)
+                                        == expectedCount;
+                    },
+                    TIMEOUT);
+        }
+    }
+}
