@@ -173,6 +173,10 @@ paths:
               properties:
                 expression: { $ref: "#/components/schemas/Expression" }
                 format: { enum: [text, roaring64], default: text }
+                end_marker:
+                  type: boolean
+                  default: false
+                  description: Appends a tab, `end of export` and a line feed to a complete export, in either format.
       responses:
         "200":
           description: One ID per line, ascending, or the 64-bit portable Roaring format.
@@ -349,6 +353,7 @@ paths:
       summary: List the nodes
       x-role: count
       parameters:
+        - { name: allow_stale, in: query, description: Skips asking the nodes while the controller is unreachable., schema: { type: boolean } }
         - $ref: "#/components/parameters/TimeoutMs"
         - $ref: "#/components/parameters/IdsAsStrings"
       responses:
@@ -841,9 +846,9 @@ components:
         leader: { type: [string, "null"] }
         in_sync_replicas: { $ref: "#/components/schemas/Names" }
         learners: { $ref: "#/components/schemas/Names", description: The targets of a move. }
-        stored_bytes: { $ref: "#/components/schemas/Size" }
-        updates_per_second: { type: number }
-        evaluation_cores: { type: number }
+        stored_bytes: { type: [integer, "null"], minimum: 0, description: "Null without a leader, like the two rates." }
+        updates_per_second: { type: [number, "null"] }
+        evaluation_cores: { type: [number, "null"] }
     Ranges:
       type: object
       required: [ranges]

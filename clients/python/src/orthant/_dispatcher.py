@@ -91,7 +91,7 @@ class Dispatcher:
 
     def _discover_nodes(self) -> None:
         try:
-            with _Call(self, Request(Kind.SCAN, "/v1/nodes", None, 5.0), ()).run() as body:
+            with _Call(self, Request(Kind.SCAN, "/v1/nodes?allow_stale=true", None, 5.0), ()).run() as body:
                 urls = {node["http_url"] for node in json.load(body)["nodes"]}
         except OrthantError as error:
             if error.is_retryable:

@@ -44,12 +44,16 @@ class Kind(Enum):
 
 @dataclass(frozen=True)
 class Request:
-    """A GET if ``body`` is None. ``timeout`` is in seconds and covers all attempts."""
+    """A GET if ``body`` is None. ``timeout`` is in seconds and covers all attempts.
+
+    The response is complete only if it ends with ``end_marker``, which is removed from it.
+    """
 
     kind: Kind
     target: str
     body: bytes | Path | None
     timeout: float
+    end_marker: bytes = b""
 
 
 class Endpoint:
@@ -94,6 +98,8 @@ class Endpoint:
                 # http.client detects a truncated body by itself only if it is chunked.
                 if response.length:
                     raise http.client.IncompleteRead(b"", response.length)
+                if not _remove_suffix(content, request.end_marker):
+                    raise http.client.HTTPException("the response is incomplete: it lacks its end marker")
             except (OSError, http.client.HTTPException) as error:
                 raise TransportError(f"{self.url}: {error!r}") from error
             on_failure.pop_all()
@@ -129,6 +135,14 @@ class Endpoint:
             connection.close()
             raise ConnectError(f"cannot connect to {self.url}: {error}") from error
         return connection
+
+
+def _remove_suffix(content: IO[bytes], suffix: bytes) -> bool:
+    """Shorten ``content`` by the length of ``suffix``, and return whether it ended with ``suffix``."""
+    offset = content.seek(max(0, content.seek(0, os.SEEK_END) - len(suffix)))
+    has_suffix = content.read() == suffix
+    content.truncate(offset)
+    return has_suffix
 
 
 def _is_open(connection: http.client.HTTPConnection) -> bool:

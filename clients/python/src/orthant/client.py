@@ -34,6 +34,8 @@ _WRITE_ATTEMPT_SECONDS = 5.0
 _EXPORT_WINDOW_PARTS = 4
 # The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
+# The last bytes of a complete export. Behind an HTTP/1.0 proxy, nothing else reveals a truncation.
+_END_MARKER = b"\tend of export\n"
 
 
 class Client:
@@ -273,8 +275,8 @@ class Client:
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
             # Planning has validated the tags against the whole cluster.
             options = _encode_options(part["from_id"], part.get("to_id"), allow_unknown_tags=True)
-            body = _encode_body(self._timeout, expression=expression, format="text", **options)
-            request = Request(Kind.SCAN, "/v1/export", body, self._timeout * _TRANSFER_TIMEOUT_FACTOR)
+            body = _encode_body(self._timeout, expression=expression, format="text", end_marker=True, **options)
+            request = Request(Kind.SCAN, "/v1/export", body, self._timeout * _TRANSFER_TIMEOUT_FACTOR, _END_MARKER)
             return self._dispatcher.send(request, part["urls"])
 
         with ThreadPoolExecutor(_EXPORT_WINDOW_PARTS) as threads:

@@ -59,10 +59,12 @@ final class Bodies {
         });
     }
 
-    static byte[] encodeExport(String expression, ExportFormat format, QueryOptions options, Duration timeout) {
+    static byte[] encodeExport(
+            String expression, ExportFormat format, boolean hasEndMarker, QueryOptions options, Duration timeout) {
         return encodeQuery(options, timeout, json -> {
             json.writeStringField("expression", expression);
             json.writeStringField("format", format.getWireName());
+            json.writeBooleanField("end_marker", hasEndMarker);
         });
     }
 

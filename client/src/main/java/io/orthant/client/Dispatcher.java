@@ -89,7 +89,8 @@ final class Dispatcher implements AutoCloseable {
         if (options.isDiscovering
                 && now - due >= 0
                 && nextDiscoveryNanos.compareAndSet(due, now + DISCOVERY_INTERVAL_NANOS)) {
-            Request request = new Request("/v1/nodes", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
+            Request request = new Request(
+                    "/v1/nodes?allow_stale=true", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
             discovery = new Call(this, request, List.of())
                     .start()
                     .thenAcceptAsync(body -> endpoints.setMembers(

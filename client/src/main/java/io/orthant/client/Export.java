@@ -7,6 +7,7 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -103,7 +104,8 @@ public final class Export {
     private CompletableFuture<byte[]> fetch(ExportPlan.Part part) {
         // Planning has validated the tags against the whole cluster.
         QueryOptions query = new QueryOptions(part.fromId(), part.toId(), true, timeout);
-        byte[] body = Bodies.encodeExport(expression, ExportFormat.ROARING64, query, timeout);
+        // A truncated bitmap fails to deserialize, so it needs no end marker.
+        byte[] body = Bodies.encodeExport(expression, ExportFormat.ROARING64, false, query, timeout);
         Request request = new Request(
                 "/v1/export", Request.JSON, body, timeout.multipliedBy(TRANSFER_TIMEOUT_FACTOR), RequestKind.SCAN);
         return dispatcher.send(request, dispatcher.getEndpoints().find(part.urls()));
@@ -132,6 +134,11 @@ public final class Export {
             Roaring64NavigableMap part = new Roaring64NavigableMap();
             try {
                 part.deserializePortable(new DataInputStream(new ByteArrayInputStream(body)));
+            } catch (EOFException e) {
+                throw new OrthantException(
+                        ErrorCode.TRANSPORT,
+                        "the response is incomplete: the bitmap ends after " + body.length + " bytes",
+                        e);
             } catch (IOException e) {
                 throw new OrthantException(ErrorCode.INTERNAL, "the response is not a portable Roaring bitmap", e);
             }

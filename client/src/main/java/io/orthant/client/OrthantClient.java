@@ -157,18 +157,11 @@ public final class OrthantClient implements AutoCloseable {
      * faster and survives the failure of a node.
      */
     public InputStream openExportStream(String expression, ExportFormat format, QueryOptions query) {
-        byte[] body = Bodies.encodeExport(expression, format, query, getTimeout(query));
+        byte[] body = Bodies.encodeExport(expression, format, true, query, getTimeout(query));
         Endpoint endpoint = Objects.requireNonNull(dispatcher.getEndpoints().choose(List.of()));
-        return dispatcher
-                .getTransport()
-                .download(
-                        endpoint.url,
-                        new Request(
-                                "/v1/export",
-                                Request.JSON,
-                                body,
-                                getTimeout(query).plus(options.writeTimeout),
-                                RequestKind.SCAN));
+        Request request = new Request(
+                "/v1/export", Request.JSON, body, getTimeout(query).plus(options.writeTimeout), RequestKind.SCAN);
+        return new EndMarkerInputStream(dispatcher.getTransport().download(endpoint.url, request));
     }
 
     /** Returns one page of the tags that start with {@code prefix}, from {@code fromTag} on. */

@@ -21,6 +21,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -327,6 +328,9 @@ class OrthantClientTest {
             if (body.contains("broken")) {
                 throw new IOException("closes the connection without the last chunk");
             }
+            if (body.contains("\"end_marker\":true") && !body.contains("proxied")) {
+                exchange.getResponseBody().write("\tend of export\n".getBytes(StandardCharsets.US_ASCII));
+            }
             exchange.close();
         });
         OrthantClient client = connect(node);
@@ -336,6 +340,27 @@ class OrthantClientTest {
             assertThat(complete.readAllBytes()).isEqualTo(content);
             assertThatThrownBy(truncated::readAllBytes)
                     .isInstanceOf(IOException.class)
+                    .hasMessageContaining("incomplete");
+        }
+        // A proxy can end a truncated response as if it were complete.
+        try (InputStream proxied = client.openExportStream("proxied", ExportFormat.TEXT, QueryOptions.DEFAULT)) {
+            assertThatThrownBy(proxied::readAllBytes).hasMessageContaining("lacks its end marker");
+        }
+    }
+
+    @Test
+    void detectsAnExportPartThatIsTruncatedAtAnyByte() throws IOException {
+        ByteArrayOutputStream bitmap = new ByteArrayOutputStream();
+        Roaring64NavigableMap.bitmapOf(1, 70_000, 1L << 40).serializePortable(new DataOutputStream(bitmap));
+        byte[] plan = Json.MAPPER.writeValueAsBytes(
+                new ExportPlan(3, List.of(new ExportPlan.Part(0, null, List.of())), null));
+        StubNode node = startNode(null);
+        OrthantClient client = connect(node);
+        for (int byteCount = 0; byteCount < bitmap.size(); byteCount++) {
+            byte[] part = Arrays.copyOf(bitmap.toByteArray(), byteCount);
+            node.handler = (exchange, body) -> StubNode.send(exchange, 200, body.contains("roaring64") ? part : plan);
+
+            assertThatThrownBy(client.export("a", QueryOptions.DEFAULT)::toBitmap)
                     .hasMessageContaining("incomplete");
         }
     }

@@ -41,8 +41,8 @@ public final class RangesCommand implements Callable<Integer> {
                                     Objects.toString(range.leader(), ""),
                                     String.join(" ", range.replicas()),
                                     String.join(" ", range.inSyncReplicas()),
-                                    range.storedBytes(),
-                                    Math.round(range.updatesPerSecond())))
+                                    Objects.<Object>requireNonNullElse(range.storedBytes(), ""),
+                                    range.updatesPerSecond() == null ? "" : Math.round(range.updatesPerSecond())))
                             .toList());
         }
         return 0;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A range and its replica group. {@code replicas} are the node IDs of the voters. The load is the leader's. */
+/** A range and its replica group. {@code replicas} are the node IDs of the voters. The load is the leader's, and null without one. */
 public record RangeInfo(
         String rangeId,
         long fromId,
@@ -12,6 +12,6 @@ public record RangeInfo(
         List<String> replicas,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String leader,
         List<String> inSyncReplicas,
-        long storedBytes,
-        double updatesPerSecond,
-        double evaluationCores) {}
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long storedBytes,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Double updatesPerSecond,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Double evaluationCores) {}

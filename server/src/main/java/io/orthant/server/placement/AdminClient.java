@@ -95,6 +95,11 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
+    public CompletableFuture<List<NodeInfo>> surveyNodes() {
+        return runOnLoop(surveyor::surveyNodes);
+    }
+
+    @Override
     public CompletableFuture<Void> split(long atId, Duration timeout) {
         return runAsMember(() -> {
             requireValid(

@@ -24,8 +24,11 @@ public interface ClusterAdmin {
     /** Returns the random ID that the founding gave the cluster. Needs no controller. */
     CompletableFuture<Long> getClusterId();
 
-    /** Returns the members, sorted by node ID. Needs no controller. */
+    /** Returns the members, sorted by node ID, in the states that this node has last heard of. Needs no controller. */
     CompletableFuture<List<NodeInfo>> listNodes();
+
+    /** Like {@link #listNodes}, but the states are at most seconds old, even without a controller. */
+    CompletableFuture<List<NodeInfo>> surveyNodes();
 
     /** Makes {@code atId}, a multiple of 65,536, a range bound. */
     CompletableFuture<Void> split(long atId, Duration timeout);

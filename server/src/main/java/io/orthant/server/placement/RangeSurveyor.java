@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the current state of all ranges from their leaders. */
+/** Collects the current state of all ranges from their leaders, and finds out which nodes answer. */
 final class RangeSurveyor {
     /** How long a survey waits for a node that may be paused. */
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
@@ -28,6 +28,7 @@ final class RangeSurveyor {
     private final class Survey {
         final long id = environment.random().nextLong();
         final Set<String> silentNodeIds = new HashSet<>();
+        final Set<String> answeredNodeIds = new HashSet<>();
         final Map<Long, RangeInfo> rangesById = new HashMap<>();
         final CompletableFuture<List<RangeInfo>> result = new CompletableFuture<>();
         boolean isDirect;
@@ -60,11 +61,32 @@ final class RangeSurveyor {
      * @param isDirect asks the leaders also in a large cluster, where the controller's view may be seconds old
      */
     CompletableFuture<List<RangeInfo>> surveyRanges(boolean isDirect) {
+        return requestSurvey(isDirect).result;
+    }
+
+    /** Returns the members. Their published states are frozen while the controller is unreachable, so it then asks each. */
+    CompletableFuture<List<NodeInfo>> surveyNodes() {
+        if (sync.isControllerReachable()) {
+            return CompletableFuture.completedFuture(directory.getNodes());
+        }
+        Survey survey = requestSurvey(true);
+        return survey.result.thenApply(_ -> directory.getNodes().stream()
+                .map(node -> correctState(node, survey.answeredNodeIds.contains(node.nodeId())))
+                .toList());
+    }
+
+    private static NodeInfo correctState(NodeInfo node, boolean hasAnswered) {
+        return node.state().isRunning() == hasAnswered
+                ? node
+                : node.withState(hasAnswered ? NodeState.UP : NodeState.DOWN);
+    }
+
+    private Survey requestSurvey(boolean isDirect) {
         Survey survey = next == null ? new Survey() : next;
         survey.isDirect |= isDirect || directory.getNodes().size() <= MAX_DIRECT_NODES || !sync.isControllerReachable();
         next = survey;
         startNextSurvey();
-        return survey.result;
+        return survey;
     }
 
     private void startNextSurvey() {
@@ -106,6 +128,7 @@ final class RangeSurveyor {
         if (survey == null || survey.id != reply.surveyId()) {
             return;
         }
+        survey.answeredNodeIds.add(senderNodeId);
         for (RangeInfo range : reply.ranges()) {
             directory.getRoutes().learnRoute(range.descriptor(), range.leaderNodeId(), range.term());
             survey.rangesById.merge(

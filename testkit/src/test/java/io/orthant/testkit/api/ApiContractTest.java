@@ -94,6 +94,9 @@ class ApiContractTest {
                 .expectJson("{'user_ids': [9223372036854775807], 'next_id': null}");
         assertThat(api.post("/v1/export", "{'expression': 'a'}").getText())
                 .isEqualTo("1\n2\n70000\n9223372036854775807\n");
+        assertThat(api.post("/v1/export", "{'expression': 'a', 'to_id': 3, 'end_marker': true}")
+                        .getText())
+                .isEqualTo("1\n2\n\tend of export\n");
         assertThat(api.post("/v1/export", "{'expression': 'a AND NOT a'}")
                         .expectSuccess()
                         .body())

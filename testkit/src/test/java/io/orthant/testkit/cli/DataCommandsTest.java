@@ -177,6 +177,19 @@ class DataCommandsTest {
     }
 
     @Test
+    void refusesToDropANameWithAnAsteriskThatMatchesNoTag() throws IOException {
+        cluster.getClient().update(List.of(Update.add("visited:2026-12-01", 1), Update.add("visited:5*", 1)));
+
+        Shell.Result result = shell.tryOrthant("drop", "visited:5*", "visited:2026-12-0*");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.errors()).contains("visited:2026-12-0*", "nothing was dropped");
+        assertThat(cluster.getClient().listTags("visited:", null, 10).tags()).hasSize(2);
+        shell.runOrthant("drop", "visited:5*");
+        assertThat(shell.runOrthant("tags", "--prefix", "visited:")).isEqualTo("tag,count\nvisited:2026-12-01,1\n");
+    }
+
+    @Test
     void savesDropsAndDeletes() throws IOException {
         try (Producer producer = cluster.getClient().createProducer()) {
             LongStream.range(500_000, 700_000).forEach(userId -> producer.add("source", userId));

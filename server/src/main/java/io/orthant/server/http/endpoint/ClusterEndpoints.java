@@ -17,6 +17,7 @@ import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.placement.RangeLoad;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.security.Role;
 import java.time.Duration;
@@ -49,12 +50,21 @@ public final class ClusterEndpoints {
 
             List<String> inSyncReplicas,
             List<String> learners,
-            long storedBytes,
-            double updatesPerSecond,
-            double evaluationCores) {}
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long storedBytes,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Double updatesPerSecond,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Double evaluationCores) {}
 
     /** A move copies a range at a throttled rate. */
     static final Duration DEFAULT_ADMIN_TIMEOUT = Duration.ofSeconds(60);
+
+    /** For node discovery, which needs only the URLs and must not wait for a paused node. */
+    private static final Field<Boolean> ALLOW_STALE = Field.ofBoolean("allow_stale");
 
     private final ClusterAdmin admin;
 
@@ -65,7 +75,13 @@ public final class ClusterEndpoints {
     public List<Endpoint> listEndpoints() {
         return List.of(
                 createListing("/ranges", this::listRanges),
-                createListing("/nodes", this::listNodes),
+                Endpoint.ofApi(
+                        "/nodes",
+                        Role.COUNT,
+                        Input.QUERY_STRING,
+                        List.of(ALLOW_STALE),
+                        Execution.BLOCKING,
+                        this::listNodes),
                 createListing(
                         "/cluster",
                         () -> admin.getClusterId().thenApply(id -> new ClusterResponse(Long.toHexString(id)))),
@@ -125,6 +141,8 @@ public final class ClusterEndpoints {
 
     private static RangeStatus toRangeStatus(RangeInfo range) {
         RangeDescriptor descriptor = range.descriptor();
+        // Only the leader measures the load.
+        RangeLoad load = range.leaderNodeId() == null ? null : range.load();
         return new RangeStatus(
                 Long.toString(descriptor.getRangeId()),
                 descriptor.interval().firstId(),
@@ -136,13 +154,14 @@ public final class ClusterEndpoints {
                         .filter(member -> !member.isVoter())
                         .map(Member::nodeId)
                         .toList(),
-                range.load().storedBytes(),
-                range.load().writtenPairsPerSecond(),
-                range.load().evaluationCores());
+                load == null ? null : load.storedBytes(),
+                load == null ? null : load.writtenPairsPerSecond(),
+                load == null ? null : load.evaluationCores());
     }
 
-    private CompletableFuture<?> listNodes() {
-        return admin.listNodes()
+    private CompletableFuture<?> listNodes(Request request) {
+        boolean allowsStale = request.getParameters().getOrDefault(ALLOW_STALE, false);
+        return (allowsStale ? admin.listNodes() : admin.surveyNodes())
                 .thenApply(nodes -> new NodesResponse(nodes.stream()
                         .map(node -> new NodeInfo(
                                 node.nodeId(),

@@ -65,6 +65,8 @@ public final class QueryEndpoints {
     /** An ID as a long and, during encoding, twice as text. */
     private static final int RESPONSE_BYTES_PER_USER = 32;
 
+    private static final Field<Boolean> END_MARKER = Field.ofBoolean("end_marker");
+
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final ClusterView view;
@@ -107,8 +109,8 @@ public final class QueryEndpoints {
                         addQueryFields(PREFIX, Fields.FROM_TAG, LIMIT),
                         Execution.BLOCKING,
                         toHandler(this::listTags)),
-                createExport("/users", this::listUsers, LIMIT),
-                createExport("/export", this::exportUsers, Fields.EXPORT_FORMAT),
+                createExport("/users", this::listUsers, EXPRESSION, LIMIT),
+                createExport("/export", this::exportUsers, EXPRESSION, Fields.EXPORT_FORMAT, END_MARKER),
                 Endpoint.ofApi(
                         "/export/plan",
                         Role.EXPORT,
@@ -122,9 +124,8 @@ public final class QueryEndpoints {
         return Endpoint.ofApi(path, Role.COUNT, Input.JSON, addQueryFields(fields), execution, toHandler(query));
     }
 
-    private static Endpoint createExport(String path, Endpoint.Handler handler, Field<?> field) {
-        return Endpoint.ofApi(
-                path, Role.EXPORT, Input.JSON, addQueryFields(EXPRESSION, field), Execution.AUDITED, handler);
+    private static Endpoint createExport(String path, Endpoint.Handler handler, Field<?>... fields) {
+        return Endpoint.ofApi(path, Role.EXPORT, Input.JSON, addQueryFields(fields), Execution.AUDITED, handler);
     }
 
     private static List<Field<?>> addQueryFields(Field<?>... fields) {
@@ -199,11 +200,14 @@ public final class QueryEndpoints {
                     + " for nginx, set proxy_http_version 1.1");
         }
         ExportFormat format = request.getParameters().getOrDefault(Fields.EXPORT_FORMAT, ExportFormat.TEXT);
+        boolean hasEndMarker = request.getParameters().getOrDefault(END_MARKER, false);
         String contentType = format == ExportFormat.TEXT ? "text/plain; charset=utf-8" : "application/octet-stream";
         return request.cancelOnDisconnect(queries.openExport(
                         request.getParameters().require(EXPRESSION), format, getReadOptions(request)))
-                .thenApply(stream ->
-                        new Response.Streamed(contentType, toUnverifiedTagsHeader(stream.getUnverifiedTags()), stream));
+                .thenApply(stream -> new Response.Streamed(
+                        contentType,
+                        toUnverifiedTagsHeader(stream.getUnverifiedTags()),
+                        hasEndMarker ? new EndMarkedExport(stream) : stream));
     }
 
     private static Map<String, String> toUnverifiedTagsHeader(List<String> tags) {
