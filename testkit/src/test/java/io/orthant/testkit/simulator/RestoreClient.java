@@ -20,10 +20,10 @@ final class RestoreClient {
     /** Above the sum of all steps and stalls of a restore. */
     static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(90);
 
-    private record Attempt(SimulatedNode node, NodeCore core, CompletableFuture<?> reply) {}
+    private record SentRequest(SimulatedNode node, NodeCore core, CompletableFuture<?> reply) {}
 
     private final SimulatedCluster cluster;
-    private final List<Attempt> attempts = new ArrayList<>();
+    private final List<SentRequest> requests = new ArrayList<>();
     private long sequence;
 
     RestoreClient(SimulatedCluster cluster) {
@@ -43,7 +43,7 @@ final class RestoreClient {
     /** Sends an attempt to restore or to abandon. */
     <T> CompletableFuture<T> sendAttempt(String description, Function<RestoreProtocol, CompletableFuture<T>> request) {
         SimulatedNode node = drawNode();
-        CompletableFuture<T> reply = sendRequest(
+        return sendRequest(
                 node,
                 description,
                 RESTORE_TIMEOUT,
@@ -52,25 +52,24 @@ final class RestoreClient {
                         core.getQueries(),
                         core.getWrites(),
                         TIMEOUT)));
-        attempts.add(new Attempt(node, node.findCore(), reply));
-        return reply;
     }
 
-    boolean hasRunningAttempt() {
-        return attempts.stream()
-                .anyMatch(attempt -> !attempt.reply.isDone() && attempt.node.findCore() == attempt.core);
+    /** A request whose process has died does not count. */
+    boolean hasRunningRequest() {
+        return requests.stream().anyMatch(sent -> !sent.reply.isDone() && sent.node.findCore() == sent.core);
     }
 
     private SimulatedNode drawNode() {
         return cluster.drawNode(cluster.getSimulation().getRandom());
     }
 
-    private static <T> CompletableFuture<T> sendRequest(
+    private <T> CompletableFuture<T> sendRequest(
             SimulatedNode node,
             String description,
             Duration timeout,
             Function<NodeCore, CompletableFuture<T>> request) {
         CompletableFuture<T> reply = new CompletableFuture<>();
+        requests.add(new SentRequest(node, node.findCore(), reply));
         node.<T>sendRequest(description, timeout, request::apply, (result, error) -> {
             if (error == null) {
                 reply.complete(result);

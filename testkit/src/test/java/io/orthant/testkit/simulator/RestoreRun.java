@@ -85,6 +85,7 @@ final class RestoreRun {
             new TrackedUpdate("add CONCURRENT", Tag.CONCURRENT.createAddition());
     private final TrackedUpdate foreignAddition = new TrackedUpdate("add FOREIGN", Tag.FOREIGN.createAddition());
     private final TrackedUpdate deletion = new TrackedUpdate("delete DELETED", Tag.DELETED.createDeletion());
+    private boolean isUnderFaults;
     private boolean isAddedBeforeBackup;
 
     /** Whether a client has learned that a restore is committed. */
@@ -120,7 +121,7 @@ final class RestoreRun {
     }
 
     private void createBackup() {
-        faults.start();
+        startFaults();
         faults.injectFault(cluster.drawNode(random));
         concurrentAddition.sendAttempt();
         advanceTime();
@@ -139,7 +140,8 @@ final class RestoreRun {
     private void runConcurrentRestores() {
         // A foreign write that precedes the fence makes the cluster refuse all restores, so most runs have none.
         boolean hasForeignWriter = random.nextInt(3) == 0;
-        faults.start();
+        int stepsPerAttempt = 4 << random.nextInt(4);
+        startFaults();
         sendRestore();
         for (int remainingCount = random.nextInt(100); remainingCount > 0; remainingCount--) {
             advanceTime();
@@ -150,11 +152,11 @@ final class RestoreRun {
             if (hasForeignWriter && random.nextBoolean()) {
                 foreignAddition.sendAttempt();
             }
-            switch (random.nextInt(24)) {
-                case 0, 1, 2 -> sendRestore();
-                case 3 -> sendAbandonment();
-                case 4 -> changePlacement();
-                default -> {}
+            if (random.nextInt(stepsPerAttempt) == 0) {
+                sendRandomAttempt();
+            }
+            if (random.nextInt(16) == 0) {
+                changePlacement();
             }
         }
         stopFaults();
@@ -164,7 +166,7 @@ final class RestoreRun {
         AtomicBoolean hasAdmittedWrite = new AtomicBoolean();
         RestoreProtocol.Source source = backup.createSource(() -> {
             hasAdmittedWrite.set(foreignAddition.isAcknowledged);
-            faults.handleAcknowledgement();
+            disturbCommit();
         });
         statistics.incrementCounter("restore attempts");
         return client.sendAttempt(
@@ -176,6 +178,22 @@ final class RestoreRun {
                             "a restore succeeded although a write entered before it was loaded");
                     isRestored = true;
                 });
+    }
+
+    /** Aims at the short time in which only some ranges are open. */
+    private void disturbCommit() {
+        if (isUnderFaults && random.nextBoolean()) {
+            faults.injectFault(cluster.drawNode(random));
+            sendRandomAttempt();
+        }
+    }
+
+    private void sendRandomAttempt() {
+        if (random.nextInt(4) == 0) {
+            sendAbandonment();
+        } else {
+            sendRestore();
+        }
     }
 
     private CompletableFuture<?> sendAbandonment() {
@@ -234,10 +252,16 @@ final class RestoreRun {
         cluster.waitUntilRecovered();
     }
 
+    private void startFaults() {
+        isUnderFaults = true;
+        faults.start();
+    }
+
     private void stopFaults() {
+        isUnderFaults = false;
         faults.stop();
         cluster.waitUntilNoDefect(
-                () -> client.hasRunningAttempt() || backup.hasRunningLoad() ? "a restore is running" : null,
+                () -> client.hasRunningRequest() || backup.hasRunningLoad() ? "a request is running" : null,
                 RestoreClient.RESTORE_TIMEOUT);
         cluster.waitUntilRecovered();
     }

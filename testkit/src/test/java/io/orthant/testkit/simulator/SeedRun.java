@@ -25,10 +25,12 @@ final class SeedRun {
     private final Simulation simulation;
     private final CheckedCluster clients;
     private final RandomGenerator random;
+    private final boolean checksRestores;
     private boolean hasUndetectableRollback;
 
     SeedRun(long seed, RunStatistics statistics) {
         this.statistics = statistics;
+        checksRestores = seed % 4 == 0;
         random = new SplittableRandom(~seed);
         // A small heap makes checkpoints, log trimming and therefore snapshots frequent.
         settings = new SimulatedCluster.Settings(
@@ -68,6 +70,10 @@ final class SeedRun {
             foundUnderFaults(faults);
         } else {
             cluster.initialize();
+        }
+        if (checksRestores) {
+            tracePhase("restores");
+            new RestoreRun(cluster, faults, statistics).checkRestores();
         }
         int maxFillerCount = (int) Math.min(settings.heapBytes() / 128, random.nextInt(16) == 0 ? 100_000 : 512);
         Workload workload = new Workload(

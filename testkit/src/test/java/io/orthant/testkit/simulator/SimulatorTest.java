@@ -24,6 +24,7 @@ class SimulatorTest {
         });
         assertThat(statistics.getCount("checked queries")).isGreaterThan(20L * SEED_COUNT);
         assertThat(statistics.getCount("acknowledged writes")).isGreaterThan(20L * SEED_COUNT);
+        assertThat(statistics.getCount("restore successes")).isGreaterThan(SEED_COUNT / 20);
         assertThat(statistics.getCount("completed moves")).isGreaterThan(SEED_COUNT);
     }
 
