@@ -66,10 +66,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has replicas that still do not vote after a loss of state."
-      # These two counters appear with their first event, which increase() would miss.
+      # These two counters can be positive in their first sample, which increase() would miss.
       - alert: OrthantReplicaDamaged
         expr: >-
-          orthant_replica_damaged_total > 0 unless orthant_replica_damaged_total == orthant_replica_damaged_total offset 1h
+          (orthant_replica_damaged_total > 0 unless orthant_replica_damaged_total == orthant_replica_damaged_total offset 1h)
+          or (orthant_replica_damaged_total > 0 and on (instance) process_uptime_seconds < 3600)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found a damaged replica and rebuilds it. Check its disk."
