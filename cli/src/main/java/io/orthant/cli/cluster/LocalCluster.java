@@ -5,7 +5,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StopSafety;
-import io.orthant.server.backup.BackupCoordinator;
+import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.SharedMemoryFile;
 import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;
@@ -196,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
                     client.count("ALL");
                 } catch (OrthantException e) {
                     // The nodes must keep running, so that the restore can be repeated.
-                    if (!e.getDetail().equals(BackupCoordinator.UNFINISHED_RESTORE_DETAIL)) {
+                    if (!e.getDetail().equals(RestoreFence.CLOSED_DETAIL)) {
                         throw e;
                     }
                 }

@@ -19,7 +19,6 @@ import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
-import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
@@ -52,8 +51,6 @@ import org.slf4j.LoggerFactory;
  * thread but the event loop may call them.
  */
 public final class BackupCoordinator {
-    public static final String UNFINISHED_RESTORE_DETAIL = RestoreFence.CLOSED_DETAIL;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
 
     /** Enough for several node failures during one operation. */

@@ -119,6 +119,12 @@ class RestoreFenceTest {
     void abandonsAnInterruptedRestoreButNoOtherData() throws Exception {
         OrthantClient client = cluster.getClient();
         interruptRestore();
+        cluster.getNodeIds().forEach(cluster::killNode);
+        cluster.getNodeIds().forEach(cluster::startNode);
+        cluster.getLauncher().awaitServing();
+        try (OrthantClient direct = connectToNode("n2")) {
+            assertThatThrownBy(() -> direct.update(List.of(Update.add("a", 7)))).hasMessageContaining(REFUSAL);
+        }
 
         assertThat(abandonRestore()).isEqualTo("abandoned");
         assertThat(client.count("ALL")).isZero();

@@ -1,0 +1,40 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.server.coordinator.read.protocol.RestoreVersions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RestoreStepsTest {
+    private static final RestoreStep CLAIM = new RestoreStep.Claim();
+    private static final RestoreStep CLOSE = new RestoreStep.Close(-7);
+    private static final RestoreStep LOAD = new RestoreStep.Load(new byte[0]);
+    private static final RestoreStep COMMIT = new RestoreStep.Open(5);
+    private static final RestoreFence CLOSED =
+            RestoreFence.fromMetadata(Map.of()).applyStep(5, CLAIM).applyStep(5, CLOSE);
+
+    @Test
+    void higherClaimRefusesEveryStep() {
+        RestoreFence claimed = CLOSED.applyStep(6, CLAIM);
+        assertThat(List.of(CLAIM, CLOSE, LOAD, COMMIT)).noneMatch(step -> claimed.admitsStep(5, step));
+        assertThat(CLOSED.discardsData(claimed)).isFalse();
+        assertThat(claimed.discardsData(claimed.applyStep(6, CLOSE))).isTrue();
+    }
+
+    @Test
+    void delayedCloseNeitherDiscardsDataNorClosesAnOpenedRange() {
+        assertThat(CLOSED.discardsData(CLOSED.applyStep(5, CLOSE))).isFalse();
+        assertThat(CLOSED.applyStep(5, COMMIT).applyStep(5, CLAIM).admitsStep(5, CLOSE))
+                .isFalse();
+    }
+
+    @Test
+    void rangesReadBeforeAndAfterARestoreAreIncomplete() {
+        long before = RestoreVersions.readVersion(Map.of());
+        long after = RestoreVersions.readVersion(CLOSED.applyStep(5, COMMIT).mergeInto(Map.of()));
+        assertThat(RestoreVersions.merge(before, after)).isEqualTo(RestoreVersions.INCOMPLETE);
+        assertThat(RestoreVersions.merge(after, after)).isEqualTo(5);
+    }
+}
