@@ -56,6 +56,17 @@
         <artifactId>RoaringBitmap</artifactId>
         <version>1.6.30</version>
       </dependency>
+      <!-- The versions of these two that kafka-clients asks for have security advisories. -->
+      <dependency>
+        <groupId>org.xerial.snappy</groupId>
+        <artifactId>snappy-java</artifactId>
+        <version>1.1.10.12</version>
+      </dependency>
+      <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
+      </dependency>
       <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>

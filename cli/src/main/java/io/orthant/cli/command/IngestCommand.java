@@ -51,12 +51,27 @@ public final class IngestCommand {
         @Option(names = "--stop-at-end", description = "Exit once the assigned partitions have no more records.")
         private boolean stopsAtEnd;
 
+        @Option(
+                names = "--allow-expired-start",
+                description = "Let a group without offsets start although Kafka has deleted the first records.")
+        private boolean allowsExpiredStart;
+
+        @Option(
+                names = "--allow-compaction",
+                description = "Read compacted topics. Correct only if each record key stands for one user and one tag.")
+        private boolean allowsCompaction;
+
         @Mixin
         private ConnectionOptions connection = new ConnectionOptions();
 
         @Override
         public Integer call() throws IOException {
             System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "warn");
+            // This logger only adds a stack trace to an error that the command reports.
+            System.getProperties()
+                    .putIfAbsent(
+                            "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.ConsumerRebalanceListenerInvoker",
+                            "off");
             Properties properties = new Properties();
             if (consumerConfigFile != null) {
                 properties.load(new StringReader(TextFiles.readText(consumerConfigFile)));
@@ -64,7 +79,14 @@ public final class IngestCommand {
             try (OrthantClient client = connection.connect()) {
                 KafkaIngest ingest = new KafkaIngest(
                         new KafkaIngest.Settings(
-                                bootstrapServers, topics, groupId, properties, deadLetterFile, stopsAtEnd),
+                                bootstrapServers,
+                                topics,
+                                groupId,
+                                properties,
+                                deadLetterFile,
+                                stopsAtEnd,
+                                allowsExpiredStart,
+                                allowsCompaction),
                         client::updateAsync,
                         () -> client.getAsync("/v1/cluster", ClusterResponse.class)
                                 .thenApply(ClusterResponse::clusterId));

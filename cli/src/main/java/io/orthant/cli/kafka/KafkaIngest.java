@@ -13,18 +13,20 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -41,17 +43,17 @@ public final class KafkaIngest {
 
     private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(100);
 
-    /** A crash replays at most this much, and the ranges ignore the replay. */
-    private static final long COMMIT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
     /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
     private static final int MAX_BACKLOG_PAIRS = 160_000;
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
     /**
      * @param clientProperties further settings of the Kafka clients
      * @param deadLetterFile null stops at the first invalid record
+     * @param allowsExpiredStart whether a partition without a committed offset may start after offset 0
+     * @param allowsCompaction whether topics may be compacted
      */
     public record Settings(
             String bootstrapServers,
@@ -59,7 +61,9 @@ public final class KafkaIngest {
             String groupId,
             Properties clientProperties,
             @Nullable Path deadLetterFile,
-            boolean stopsAtEnd) {}
+            boolean stopsAtEnd,
+            boolean allowsExpiredStart,
+            boolean allowsCompaction) {}
 
     /** Sends one update request, and completes with its pair count. */
     public interface UpdateSender {
@@ -73,6 +77,9 @@ public final class KafkaIngest {
     private final CountDownLatch finished = new CountDownLatch(1);
     private final Properties properties = new Properties();
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Admin admin;
+    private final TopicBinding topics;
+    private final OffsetCommitter committer;
     private final @Nullable DeadLetterFile deadLetters;
     private volatile boolean isStopRequested;
     private boolean hasAssignment;
@@ -105,12 +112,20 @@ public final class KafkaIngest {
                                 "the consumer configuration sets " + key + "=" + configured + "; it must be " + value);
                     }
                 });
-        deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
         try {
-            consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            admin = Admin.create(properties);
         } catch (KafkaException e) {
             throw translateFailure(e);
         }
+        try {
+            topics = new TopicBinding(admin, settings.topics(), settings.allowsCompaction());
+            consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        } catch (KafkaException e) {
+            admin.close();
+            throw translateFailure(e);
+        }
+        committer = new OffsetCommitter(consumer, binding, topics, writers);
+        deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
     }
 
     /**
@@ -120,14 +135,15 @@ public final class KafkaIngest {
      */
     public long ingestRecords() throws IOException {
         try (deadLetters;
-                Admin admin = Admin.create(properties);
+                admin;
                 consumer) {
-            for (String topic : settings.topics()) {
-                getTopicId(admin, topic);
-            }
-            consumer.subscribe(settings.topics(), new RebalanceListener(admin));
+            consumer.subscribe(settings.topics(), new RebalanceListener());
             long pairCount = runLoop();
-            consumer.commitSync(collectOffsets(writers.keySet()));
+            committer.commitSync(writers.keySet(), FINAL_COMMIT_TIMEOUT);
+            if (!isStopRequested) {
+                topics.checkTopics();
+                binding.confirmCluster();
+            }
             if (invalidRecordError != null) {
                 throw new IllegalArgumentException(invalidRecordError);
             }
@@ -151,7 +167,6 @@ public final class KafkaIngest {
 
     private long runLoop() throws IOException {
         long pairCount = 0;
-        long nextCommitNanos = System.nanoTime();
         boolean isIdle = true;
         while (true) {
             boolean isDraining = isStopRequested || invalidRecordError != null;
@@ -176,24 +191,20 @@ public final class KafkaIngest {
                 pairCount += writer.advance();
                 isIdle &= writer.isIdle();
             }
-            if (System.nanoTime() - nextCommitNanos >= 0) {
-                nextCommitNanos = System.nanoTime() + COMMIT_PERIOD_NANOS;
-                binding.checkCluster();
-                consumer.commitAsync(collectOffsets(writers.keySet()), (_, failure) -> logCommitFailure(failure));
-            }
+            binding.checkCluster();
+            topics.checkCleanupPolicies();
+            committer.advanceCommits();
         }
     }
 
     private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) throws IOException {
         try {
             return consumer.poll(timeout);
-        } catch (NoOffsetForPartitionException e) {
-            consumer.seekToBeginning(e.partitions());
-            return ConsumerRecords.empty();
         } catch (OffsetOutOfRangeException e) {
+            topics.checkTopics();
             throw new IOException(
                     "Kafka no longer has the records at " + e.offsetOutOfRangePartitions() + ", so updates may be"
-                            + " missing; to continue anyway, use a new --group",
+                            + " missing; to continue anyway, use a new --group with --allow-expired-start",
                     e);
         }
     }
@@ -229,44 +240,71 @@ public final class KafkaIngest {
     }
 
     private boolean hasReachedEnd() {
-        return hasAssignment
-                && writers.keySet().stream()
-                        .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
+        if (writers.isEmpty()) {
+            return hasAssignment && isSurplusMember();
+        }
+        return writers.keySet().stream()
+                .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> collectOffsets(Collection<TopicPartition> partitions) {
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-        for (TopicPartition partition : partitions) {
-            PartitionWriter writer = writers.get(partition);
-            OffsetAndMetadata position = writer == null ? null : writer.findCommittablePosition();
-            if (position != null) {
-                offsets.put(partition, binding.createCommit(position));
+    /** An empty assignment is final only in a stable group; an incremental rebalance starts with one. */
+    private boolean isSurplusMember() {
+        topics.checkTopics();
+        ConsumerGroupDescription group = TopicBinding.awaitResult(
+                Objects.requireNonNull(admin.describeConsumerGroups(List.of(settings.groupId()))
+                        .describedGroups()
+                        .get(settings.groupId())),
+                "cannot describe group " + settings.groupId());
+        List<String> ownerIds = group.members().stream()
+                .filter(member -> !member.assignment().topicPartitions().isEmpty())
+                .map(MemberDescription::consumerId)
+                .toList();
+        boolean isSurplus = group.groupState() == GroupState.STABLE
+                && !ownerIds.isEmpty()
+                && !ownerIds.contains(consumer.groupMetadata().memberId());
+        if (isSurplus) {
+            LOGGER.warn(
+                    "Other members of group {} own all partitions, and may not have reached their end",
+                    settings.groupId());
+        }
+        return isSurplus;
+    }
+
+    /** Continues at {@code commit}, or at the first record if the group has no offset in this incarnation of the topic. */
+    private PartitionWriter createWriter(TopicPartition partition, @Nullable OffsetAndMetadata commit) {
+        String topicId = topics.getTopicId(partition.topic());
+        CommitMetadata metadata = CommitMetadata.parseText(commit == null ? "" : commit.metadata());
+        OffsetAndMetadata position = commit;
+        List<Long> requestLastOffsets = List.of();
+        if (position != null && (metadata.topicId() == null || topicId.equals(metadata.topicId()))) {
+            binding.requireSameCluster(metadata.clusterId());
+            requestLastOffsets = metadata.requestLastOffsets();
+        } else {
+            position = new OffsetAndMetadata(findStartOffset(partition));
+        }
+        consumer.seek(partition, position);
+        String producerId = "kafka/" + settings.groupId() + "/" + topicId + "/" + partition.partition();
+        return new PartitionWriter(partition.toString(), producerId, sender, position, requestLastOffsets);
+    }
+
+    /** Kafka cannot tell a new group from one whose offsets have expired. */
+    private long findStartOffset(TopicPartition partition) {
+        // The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0.
+        long offset = TopicBinding.awaitResult(
+                        admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                                .partitionResult(partition),
+                        "cannot list the offsets of " + partition)
+                .offset();
+        if (offset > 0) {
+            String problem = "group " + settings.groupId() + " has no offset in " + partition
+                    + ", because it is new or its offsets have expired, and the records before offset " + offset
+                    + " are deleted, so updates may be missing";
+            if (!settings.allowsExpiredStart()) {
+                throw new KafkaException(problem + "; to start there anyway, pass --allow-expired-start once");
             }
+            LOGGER.warn("{}", problem);
         }
-        return offsets;
-    }
-
-    /** A topic that is deleted and created again restarts its offsets, but gets a new ID. */
-    private static String getTopicId(Admin admin, String topic) {
-        try {
-            return Objects.requireNonNull(admin.describeTopics(List.of(topic))
-                            .allTopicNames()
-                            .get()
-                            .get(topic))
-                    .topicId()
-                    .toString();
-        } catch (ExecutionException e) {
-            throw new KafkaException("cannot describe topic " + topic, e.getCause());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new KafkaException(e);
-        }
-    }
-
-    private static void logCommitFailure(@Nullable Exception failure) {
-        if (failure != null) {
-            LOGGER.warn("An offset commit failed, which only lengthens a later replay: {}", failure.getMessage());
-        }
+        return offset;
     }
 
     private static IOException translateFailure(KafkaException failure) {
@@ -277,30 +315,23 @@ public final class KafkaIngest {
 
     /** Does not wait for a request in flight: the next owner's sequences make it harmless whenever it arrives. */
     private final class RebalanceListener implements ConsumerRebalanceListener {
-        private final Admin admin;
-
-        RebalanceListener(Admin admin) {
-            this.admin = admin;
-        }
-
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-            binding.checkCommits(consumer.committed(Set.copyOf(partitions)));
-            Map<String, String> topicIds = new HashMap<>();
-            for (TopicPartition partition : partitions) {
-                String topicId = topicIds.computeIfAbsent(partition.topic(), topic -> getTopicId(admin, topic));
-                String producerId = "kafka/" + settings.groupId() + "/" + topicId + "/" + partition.partition();
-                writers.put(partition, new PartitionWriter(partition.toString(), producerId, sender));
+            hasAssignment = true;
+            if (!partitions.isEmpty()) {
+                Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(Set.copyOf(partitions));
+                topics.checkTopics();
+                partitions.forEach(
+                        partition -> writers.put(partition, createWriter(partition, commits.get(partition))));
             }
-            hasAssignment |= !partitions.isEmpty();
         }
 
         @Override
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
             try {
-                consumer.commitSync(collectOffsets(partitions), SHUTDOWN_TIMEOUT);
+                committer.commitSync(partitions, SHUTDOWN_TIMEOUT);
             } catch (KafkaException e) {
-                logCommitFailure(e);
+                OffsetCommitter.logFailure(e);
             }
             onPartitionsLost(partitions);
         }

@@ -7,6 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -20,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * <p>A request's sequence is the offset of its last record, and a request starts where acknowledged ones end. So a range
  * that has seen sequence {@code s} holds all its updates through offset {@code s}, whichever consumer sent them and however
  * it batched them. A conflict therefore means that the request's updates are already applied.
+ *
+ * <p>A request that held both applied and new records would apply whole, and undo other clients' writes such as a deletion. So
+ * each request's last offset is committed before it is sent, and the next consumer ends a request there too.
  */
 final class PartitionWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionWriter.class);
@@ -53,11 +59,25 @@ final class PartitionWriter {
     private List<Update> requestUpdates = List.of();
     private long requestLastOffset;
     private @Nullable CompletableFuture<Long> response;
+
+    /** Null if there is no request. */
     private @Nullable OffsetAndMetadata requestNextPosition;
-    private @Nullable OffsetAndMetadata acknowledgedPosition;
+
+    private OffsetAndMetadata acknowledgedPosition;
+
+    /** The bounds of the unacknowledged requests of this and earlier consumers. */
+    private final NavigableSet<Long> requestLastOffsets;
+
     private boolean hasReportedReplay;
 
-    PartitionWriter(String partitionName, String producerId, KafkaIngest.UpdateSender sender) {
+    PartitionWriter(
+            String partitionName,
+            String producerId,
+            KafkaIngest.UpdateSender sender,
+            OffsetAndMetadata startPosition,
+            List<Long> requestLastOffsets) {
+        acknowledgedPosition = startPosition;
+        this.requestLastOffsets = new TreeSet<>(requestLastOffsets);
         this.partitionName = partitionName;
         this.producerId = producerId;
         this.sender = sender;
@@ -85,17 +105,28 @@ final class PartitionWriter {
     }
 
     boolean isIdle() {
-        return response == null && backlog.isEmpty();
+        return requestNextPosition == null && backlog.isEmpty();
     }
 
-    /** Returns the position to commit, or null if nothing is acknowledged yet. */
-    @Nullable
-    OffsetAndMetadata findCommittablePosition() {
+    OffsetAndMetadata getAcknowledgedPosition() {
         return acknowledgedPosition;
     }
 
+    List<Long> listRequestLastOffsets() {
+        return List.copyOf(requestLastOffsets);
+    }
+
+    boolean hasUnsentRequest() {
+        return requestNextPosition != null && response == null;
+    }
+
+    /** Sends the prepared request, whose last offset must have been committed. */
+    void startRequest() {
+        response = requestUpdates.isEmpty() ? CompletableFuture.completedFuture(0L) : sendRequest();
+    }
+
     /**
-     * Handles a finished request and starts the next, without blocking. Returns the number of newly acknowledged pairs.
+     * Handles a finished request and prepares the next, without blocking. Returns the number of newly acknowledged pairs.
      *
      * @throws OrthantException if a retry cannot help
      */
@@ -110,12 +141,13 @@ final class PartitionWriter {
                         .thenCompose(_ -> sendRequest());
                 return 0;
             }
-            acknowledgedPosition = requestNextPosition;
+            acknowledgedPosition = Objects.requireNonNull(requestNextPosition);
+            requestLastOffsets.headSet(acknowledgedPosition.offset()).clear();
+            requestNextPosition = null;
             response = null;
         }
-        if (response == null && !backlog.isEmpty()) {
+        if (requestNextPosition == null && !backlog.isEmpty()) {
             takeRequest();
-            response = requestUpdates.isEmpty() ? CompletableFuture.completedFuture(0L) : sendRequest();
         }
         return pairCount;
     }
@@ -131,6 +163,8 @@ final class PartitionWriter {
     private void takeRequest() {
         requestUpdates = new ArrayList<>();
         int weight = 0;
+        long maxOffset = Objects.requireNonNullElse(
+                requestLastOffsets.ceiling(backlog.getFirst().offset()), Long.MAX_VALUE);
         do {
             Entry entry = backlog.removeFirst();
             weight += entry.getWeight();
@@ -139,8 +173,11 @@ final class PartitionWriter {
             if (entry.update() != null) {
                 requestUpdates.add(entry.update());
             }
-        } while (!backlog.isEmpty() && weight + backlog.getFirst().getWeight() <= MAX_REQUEST_PAIRS);
+        } while (!backlog.isEmpty()
+                && backlog.getFirst().offset() <= maxOffset
+                && weight + backlog.getFirst().getWeight() <= MAX_REQUEST_PAIRS);
         backlogWeight -= weight;
+        requestLastOffsets.add(requestLastOffset);
     }
 
     /** Returns true for a conflict and false for an error that is worth a retry, and throws any other. */

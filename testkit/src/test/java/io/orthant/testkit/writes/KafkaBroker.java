@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -86,9 +87,25 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     void createTopic(String topic, int partitionCount) throws InterruptedException, ExecutionException {
-        admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
+        createTopic(new NewTopic(topic, partitionCount, (short) 1));
+    }
+
+    void createTopic(NewTopic topic) throws InterruptedException, ExecutionException {
+        admin.createTopics(List.of(topic)).all().get();
+    }
+
+    void deleteRecordsBefore(String topic, long offset) throws InterruptedException, ExecutionException {
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
                 .all()
                 .get();
+    }
+
+    /** Appends one record per user to partition 0, for a tag that is named like the topic. */
+    void produceAdds(String topic, long firstUserId, long endUserId) {
+        for (long userId = firstUserId; userId < endUserId; userId++) {
+            produceUpdate(topic, 0, "add", topic, userId);
+        }
+        flushRecords();
     }
 
     void produceValue(String topic, int partition, String value) {
@@ -143,6 +160,12 @@ final class KafkaBroker implements AutoCloseable {
         return listCommits(groupId).stream()
                 .mapToLong(offset -> offset.offset())
                 .sum();
+    }
+
+    void awaitCommittedOffsets(String groupId, long offsetSum) throws InterruptedException, ExecutionException {
+        while (sumCommittedOffsets(groupId) < offsetSum) {
+            Thread.sleep(50);
+        }
     }
 
     /** Starts {@code orthant ingest kafka} with a group that is named like the topic. */

@@ -29,14 +29,17 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.StickyAssignor;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class KafkaIngestTest {
@@ -145,13 +148,108 @@ class KafkaIngestTest {
         ingestToEnd("expired", null, client::updateAsync);
         broker.produceUpdate("expired", 0, "add", "expired", 2);
         broker.flushRecords();
-        broker.admin
-                .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(2)))
-                .all()
-                .get();
+        broker.deleteRecordsBefore("expired", 2);
 
         assertThatThrownBy(() -> ingestToEnd("expired", null, client::updateAsync))
                 .hasMessageContaining("updates may be missing");
+    }
+
+    @Test
+    void expiryOfBothOffsetsAndRecordsIsReported() throws Exception {
+        broker.createTopic("idle", 1);
+        broker.produceAdds("idle", 0, 1);
+        ingestToEnd("idle", null, client::updateAsync);
+        broker.produceAdds("idle", 1, 102);
+        broker.deleteRecordsBefore("idle", 101);
+        broker.admin.deleteConsumerGroups(List.of("idle")).all().get();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> ingestToEnd("idle", null, client::updateAsync))
+                    .hasMessageContaining("records before offset 101 are deleted");
+        }
+
+        assertThat(broker.startIngest("idle", cluster, "--stop-at-end", "--allow-expired-start")
+                        .waitFor())
+                .isZero();
+        assertThat(listUsers("idle")).containsExactly(0, 101);
+    }
+
+    @Test
+    void recreatedTopicStopsTheConsumerAndIsReadWholeAfterARestart() throws Exception {
+        broker.createTopic("recreated", 1);
+        broker.produceAdds("recreated", 0, 100);
+        Process consumer = broker.startIngest("recreated", cluster);
+        broker.awaitCommittedOffsets("recreated", 100);
+        sendSignal("STOP", consumer);
+        broker.admin.deleteTopics(List.of("recreated")).all().get();
+        broker.createTopic("recreated", 1);
+        broker.produceAdds("recreated", 100, 400);
+        sendSignal("CONT", consumer);
+
+        assertThat(consumer.waitFor(Duration.ofSeconds(30))).isTrue();
+        assertThat(consumer.exitValue()).isNotZero();
+        assertThat(broker.readLog()).contains("topic recreated was deleted and created again");
+        assertThat(broker.startIngest("recreated", cluster, "--stop-at-end").waitFor())
+                .isZero();
+        assertThat(client.count("recreated")).isEqualTo(400);
+    }
+
+    @Test
+    void compactedTopicIsRefused() throws Exception {
+        NewTopic topic = new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact,delete"));
+        broker.createTopic(topic);
+
+        assertThatThrownBy(() -> ingestToEnd("compacted", null, client::updateAsync))
+                .hasMessageContaining("use a topic with cleanup.policy=delete");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snappy", "lz4"})
+    void readsCompressedRecords(String codec) throws Exception {
+        broker.createTopic(new NewTopic(codec, 1, (short) 1).configs(Map.of("compression.type", codec)));
+        broker.produceAdds(codec, 0, 100);
+
+        ingestToEnd(codec, null, client::updateAsync);
+
+        assertThat(client.count(codec)).isEqualTo(100);
+    }
+
+    @Test
+    void stopAtEndExitsWithoutAnAssignedPartition(@TempDir Path directory) throws Exception {
+        broker.createTopic("surplus", 1);
+        broker.produceAdds("surplus", 0, 1);
+        // This assignor leaves the partition with its first owner.
+        Path configuration = Files.writeString(
+                directory.resolve("consumer.properties"),
+                "heartbeat.interval.ms=200\npartition.assignment.strategy=" + StickyAssignor.class.getName());
+        Process owner = broker.startIngest("surplus", cluster, "--consumer-config", configuration.toString());
+        broker.awaitCommittedOffsets("surplus", 1);
+
+        Process surplus =
+                broker.startIngest("surplus", cluster, "--stop-at-end", "--consumer-config", configuration.toString());
+
+        assertThat(surplus.waitFor(Duration.ofSeconds(30))).isTrue();
+        assertThat(surplus.exitValue()).isZero();
+        assertThat(broker.readLog()).contains("Other members of group surplus own all partitions");
+        owner.destroyForcibly();
+    }
+
+    @Test
+    void replayAfterACrashDoesNotRestoreADeletedUser() throws Exception {
+        broker.createTopic("erased", 1);
+        broker.produceAdds("erased", 900_001, 900_002);
+        assertThatThrownBy(() -> ingestToEnd(
+                        "erased",
+                        null,
+                        (updates, producerId, sequence) -> client.updateAsync(updates, producerId, sequence)
+                                .thenCompose(_ -> CompletableFuture.failedFuture(new IllegalStateException("crash")))))
+                .hasMessageContaining("crash");
+        client.deleteUsers(900_001);
+        broker.produceAdds("erased", 900_002, 900_003);
+
+        ingestToEnd("erased", null, client::updateAsync);
+
+        assertThat(listUsers("erased")).containsExactly(900_002);
     }
 
     @Test
@@ -162,10 +260,7 @@ class KafkaIngestTest {
         Waits.waitUntil(
                 "the commit marker is written", Duration.ofMinutes(1), () -> broker.getStableOffset(partition) == 2);
         ingestToEnd("transactions", null, client::updateAsync);
-        broker.admin
-                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(2)))
-                .all()
-                .get();
+        broker.deleteRecordsBefore("transactions", 2);
         broker.produceUpdate("transactions", 0, "add", "transactions", 2);
         broker.flushRecords();
 
@@ -260,9 +355,7 @@ class KafkaIngestTest {
         produceUntilProgress.call();
         sendSignal("CONT", paused);
         produceUntilProgress.call();
-        while (broker.sumCommittedOffsets("faults") < recordCount.get()) {
-            Thread.sleep(50);
-        }
+        broker.awaitCommittedOffsets("faults", recordCount.get());
 
         assertThat(paused.isAlive() && survivor.isAlive()).as(broker.readLog()).isTrue();
         assertThat(listUsers("faults")).containsExactly(expected.toArray(Long[]::new));
@@ -283,8 +376,8 @@ class KafkaIngestTest {
     private static void ingestToEnd(
             String topic, Path deadLetterFile, KafkaIngest.UpdateSender sender, Supplier<String> clusterId)
             throws IOException {
-        KafkaIngest.Settings settings =
-                new KafkaIngest.Settings(broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true);
+        KafkaIngest.Settings settings = new KafkaIngest.Settings(
+                broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true, false, false);
         new KafkaIngest(settings, sender, () -> CompletableFuture.completedFuture(clusterId.get())).ingestRecords();
     }
 

@@ -1,0 +1,109 @@
+package io.orthant.cli.kafka;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+
+/**
+ * Notices the changes of a topic that make a consumer skip records without an error. A topic that is deleted and created again
+ * restarts its offsets under a new ID, and compaction deletes records between others.
+ */
+final class TopicBinding {
+    private static final long POLICY_CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Admin admin;
+    private final List<String> topics;
+    private final boolean allowsCompaction;
+    private final Map<String, String> topicIds = new HashMap<>();
+    private KafkaFuture<Map<ConfigResource, Config>> latestConfigs;
+    private long nextPolicyCheckNanos = System.nanoTime() + POLICY_CHECK_PERIOD_NANOS;
+
+    TopicBinding(Admin admin, List<String> topics, boolean allowsCompaction) {
+        this.admin = admin;
+        this.topics = topics;
+        this.allowsCompaction = allowsCompaction;
+        awaitResult(describeTopics(), "cannot describe the topics " + topics)
+                .forEach((topic, description) ->
+                        topicIds.put(topic, description.topicId().toString()));
+        latestConfigs = describeConfigs();
+        requireNoCompaction(latestConfigs);
+    }
+
+    String getTopicId(String topic) {
+        return Objects.requireNonNull(topicIds.get(topic));
+    }
+
+    KafkaFuture<Map<String, TopicDescription>> describeTopics() {
+        return admin.describeTopics(topics).allTopicNames();
+    }
+
+    /** Waits for a result of {@link #describeTopics}. Records that were fetched before that call then belong to the known IDs. */
+    void requireSameTopics(KafkaFuture<Map<String, TopicDescription>> descriptions) {
+        awaitResult(descriptions, "cannot describe the topics " + topics).forEach((topic, description) -> {
+            if (!description.topicId().toString().equals(getTopicId(topic))) {
+                throw new KafkaException("topic " + topic + " was deleted and created again, so its unread records are"
+                        + " lost; start this command again to read the new topic from its first record");
+            }
+        });
+    }
+
+    /** Blocks until the IDs and the cleanup policies are checked. */
+    void checkTopics() {
+        requireSameTopics(describeTopics());
+        requireNoCompaction(describeConfigs());
+    }
+
+    /** Does not block, and ignores brokers that are unreachable. */
+    void checkCleanupPolicies() {
+        if (latestConfigs.isDone() && System.nanoTime() - nextPolicyCheckNanos >= 0) {
+            if (!latestConfigs.isCompletedExceptionally()) {
+                requireNoCompaction(latestConfigs);
+            }
+            nextPolicyCheckNanos = System.nanoTime() + POLICY_CHECK_PERIOD_NANOS;
+            latestConfigs = describeConfigs();
+        }
+    }
+
+    static <T> T awaitResult(KafkaFuture<T> future, String failureMessage) {
+        try {
+            return future.toCompletionStage().toCompletableFuture().join();
+        } catch (CompletionException e) {
+            throw new KafkaException(failureMessage, e.getCause());
+        }
+    }
+
+    private KafkaFuture<Map<ConfigResource, Config>> describeConfigs() {
+        if (allowsCompaction) {
+            return KafkaFuture.completedFuture(Map.of());
+        }
+        return admin.describeConfigs(topics.stream()
+                        .map(topic -> new ConfigResource(ConfigResource.Type.TOPIC, topic))
+                        .toList())
+                .all();
+    }
+
+    private void requireNoCompaction(KafkaFuture<Map<ConfigResource, Config>> configs) {
+        String failureMessage =
+                "cannot read the cleanup.policy of " + topics + ", which needs the DescribeConfigs permission";
+        awaitResult(configs, failureMessage).forEach((topic, config) -> {
+            ConfigEntry policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+            if (policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+                throw new KafkaException(
+                        "topic " + topic.name() + " has cleanup.policy=" + policy.value()
+                                + ", so Kafka deletes every update but the last of each record key; use a topic with"
+                                + " cleanup.policy=delete, or pass --allow-compaction if each key stands for one user and one tag");
+            }
+        });
+    }
+}
