@@ -247,6 +247,10 @@ paths:
         - { name: format, in: query, required: true, schema: { enum: [csv, ids, roaring32, roaring64, bundle] } }
         - { name: tag, in: query, schema: { $ref: "#/components/schemas/Tag" } }
         - { name: mode, in: query, schema: { enum: [add, replace], default: add } }
+        - name: allow_empty
+          in: query
+          description: Lets `mode=replace` accept an input that adds no user, and empty the tag.
+          schema: { type: boolean, default: false }
         - { name: producer_id, in: query, schema: { type: string } }
         - name: sequence
           in: query
@@ -263,7 +267,7 @@ paths:
           description: Success.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/UpdateCount" }
+              schema: { $ref: "#/components/schemas/ImportResult" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/tags/save:
@@ -776,6 +780,15 @@ components:
       required: [update_count]
       properties:
         update_count: { $ref: "#/components/schemas/Size", description: The pairs submitted. }
+    ImportResult:
+      type: object
+      required: [update_count]
+      properties:
+        update_count: { $ref: "#/components/schemas/Size", description: The pairs in the input. }
+        ignored_columns:
+          description: The columns of a table that had no effect. Absent if there are none.
+          type: array
+          items: { type: string }
     Count:
       type: object
       required: [count]

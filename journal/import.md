@@ -43,13 +43,39 @@ Both were found by reading their source, and both have a test.
 A strict UTF-8 decoder fails at its read-ahead position, not at the row. Decoding with replacement and looking for U+FFFD in the
 fields that are used gives the exact line, and tolerates another encoding in ignored columns.
 
+## Dialects
+
+A PostgreSQL text export with `"Best of` in one row and `tv 55"` two rows later is valid CSV with one row, and imported 1 user of 3. `\N` became a
+tag, `_fivetran_deleted=true` added its user, and Spark's `\"` was refused. The common cause: the reader assumed one dialect, and no file names its own.
+
+| Option | Result |
+|---|---|
+| A `dialect` parameter | Not built: the default would still misread |
+| No quoting in tab-separated files | Not built: spreadsheets quote there too |
+| A parser that takes both `""` and `\"` everywhere | Not built: FastCSV has no escape character, and `"C:\"` is valid CSV that imported before |
+| Choosing from the first 32 KiB | Not built: the first escaped quote can come anywhere |
+| Standard CSV until a row's quoting fails, backslash escapes from that row on, and a refusal where two dialects give different valid rows | Chosen. The result does not depend on block bounds, which a property test checks |
+
+Five million rows with a quoted ignored column, one node, load average 21, alternating: 1.63, 0.97, 0.90, 0.84, 0.86 and 0.82 s before; 1.55, 1.07, 0.95,
+0.97, 0.88 and 0.82 s with the checks.
+
+Two cases stay undetectable. A tag that itself starts and ends with a quote loses both in an export without quoting. `NA` and `None` are read as tags,
+because they are also a country and an ordinary category.
+
+Deletion flags were matched by their whole name, so every replication tool's prefix defeated the check. The last words of the name decide now; a plain suffix
+would take `shop` and `transaction` for `op` and `action`. Simply turning the check off for `delete-users` would have deleted the users of `access` requests in a
+mixed table, so there a column must mark all rows or none.
+
+Of 140 variants of a table, an ID list and a deletion list, none was misread.
+
 ## Errors of a partial import
 
 `failed_ranges` promises that the rest of a request is durable. The first version passed on those of the failed batch,
 although later batches were never sent. An import of several batches now reports all IDs as `unknown`.
 
 Running variants of sample files through the importer showed that an empty file with `mode=replace` emptied the tag. That
-is what a failed export leaves, so it is refused.
+is what a failed export leaves, so it is refused. Exempting a lone header, as the way to empty a tag, was a mistake: an extract with no rows looks
+just like that. The check now counts added users in any format, and `allow_empty` turns it off.
 
 ## Isolated IDs on a small heap
 

@@ -147,6 +147,18 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     assert client.count("copy", allow_unknown_tags=True) == 0
 
 
+def test_import_names_ignored_columns_and_refuses_an_empty_replace(client: Client, tmp_path: Path) -> None:
+    (tmp_path / "rows.csv").write_text(f"user_id,E-mail\n{1 << 40},x\n")
+    (tmp_path / "empty.csv").write_text("user_id\n")
+    with pytest.warns(orthant.IgnoredColumnsWarning, match="E-mail"):
+        assert client.import_file(tmp_path / "rows.csv", tag="optout") == 1
+    with pytest.raises(orthant.InvalidRequestError, match="allow_empty"):
+        client.import_file(tmp_path / "empty.csv", tag="optout", replace=True)
+    assert client.count("optout") == 1
+    client.import_file(tmp_path / "empty.csv", tag="optout", replace=True, allow_empty=True)
+    assert client.count("optout") == 0
+
+
 def test_repeated_import_fences_the_failed_attempt(
     client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

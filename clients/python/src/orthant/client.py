@@ -21,7 +21,7 @@ from urllib.parse import urlencode
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._producers import get_producer_pool
-from .errors import UnverifiedTagsWarning
+from .errors import IgnoredColumnsWarning, UnverifiedTagsWarning
 from .expression import Expression
 from .results import Breakdown, Overlap, Update, UserPage
 
@@ -225,27 +225,34 @@ class Client:
         tag: str | None = None,
         format: Literal["csv", "ids", "roaring32", "roaring64"] | None = None,
         replace: bool = False,
+        allow_empty: bool = False,
     ) -> int:
         """Stream a file, gzipped or not, into the cluster and return its number of pairs. Safe to repeat.
 
-        Without ``format``, the file is a list of IDs if ``tag`` is given, and otherwise CSV. Once this process
-        has repeated a failed import with success, no delayed part of the failed one can apply.
+        Without ``format``, the file is CSV or, if ``tag`` is given, a list of IDs. Ignored columns are named in an
+        ``IgnoredColumnsWarning``. ``replace`` refuses a file without users unless ``allow_empty`` is set. Once this
+        process has repeated a failed import with success, no delayed part of the failed one can apply.
         """
         # A retry reads the file again, which a pipe does not allow.
         if Path(path).exists() and not Path(path).is_file():
             raise ValueError(f"path {str(path)!r} is not a regular file")
         parameters: dict[str, object] = {
-            "format": format or ("csv" if tag is None else "ids"),
+            "format": format or "csv",
             "timeout_ms": _to_millis(self._write_timeout),
         }
         if tag is not None:
             parameters["tag"] = tag
         if replace:
             parameters["mode"] = "replace"
+        if allow_empty:
+            parameters["allow_empty"] = "true"
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
         with get_producer_pool().lend_import_producer(Path(path), tag, replace) as producer:
             target = f"/v1/import?{urlencode({**parameters, **asdict(producer)})}"
-            return int(self._send(Request(Kind.COMMAND, target, Path(path), timeout))["update_count"])
+            response = self._send(Request(Kind.COMMAND, target, Path(path), timeout))
+        if "ignored_columns" in response:
+            warnings.warn(IgnoredColumnsWarning(response["ignored_columns"]), stacklevel=2)
+        return int(response["update_count"])
 
     def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""

@@ -83,6 +83,17 @@ class ConnectError(TransportError):
     """The request did not reach the node."""
 
 
+class IgnoredColumnsWarning(UserWarning):
+    """An import ignored ``columns`` of a table."""
+
+    def __init__(self, columns: list[str]) -> None:
+        super().__init__(columns)
+        self.columns = columns
+
+    def __str__(self) -> str:
+        return f"the import ignored the columns {self.columns}"
+
+
 class UnverifiedTagsWarning(UserWarning):
     """A query read tags as empty that only unreachable ranges might know."""
 

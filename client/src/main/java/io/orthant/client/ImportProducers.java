@@ -2,6 +2,7 @@ package io.orthant.client;
 
 import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,10 +27,10 @@ final class ImportProducers {
 
     /** What a repetition has in common with the original. */
     record Identity(ImportFormat format, @Nullable String tag, boolean replace, long startChecksum) {
-        static Identity of(ImportFormat format, @Nullable String tag, boolean replace, byte[] bodyStart) {
+        static Identity of(ImportParameters parameters, byte[] bodyStart) {
             CRC32C checksum = new CRC32C();
             checksum.update(bodyStart, 0, Math.min(bodyStart.length, IDENTIFYING_BYTES));
-            return new Identity(format, tag, replace, checksum.getValue());
+            return new Identity(parameters.format(), parameters.tag(), parameters.replace(), checksum.getValue());
         }
     }
 

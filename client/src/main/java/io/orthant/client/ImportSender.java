@@ -3,7 +3,8 @@ package io.orthant.client;
 import io.orthant.client.ImportProducers.Identity;
 import io.orthant.client.ImportProducers.Permit;
 import io.orthant.client.ProducerIdPool.Lease;
-import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.ImportResponse;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 
 /** Sends imports, spread over all known nodes. */
 final class ImportSender {
@@ -29,24 +29,24 @@ final class ImportSender {
         this.timeout = timeout;
     }
 
-    CompletableFuture<Long> importBytes(ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
-        CompletableFuture<Permit> permit = producers.acquirePermit(Identity.of(format, tag, replace, body));
-        return permit.thenCompose(acquired -> sendBytes(createTarget(acquired), body))
+    CompletableFuture<ImportResponse> importBytes(ImportParameters parameters, byte[] body) {
+        CompletableFuture<Permit> permit = producers.acquirePermit(Identity.of(parameters, body));
+        return permit.thenCompose(acquired -> sendBytes(createTarget(parameters, acquired), body))
                 .whenComplete((response, failure) -> producers.releasePermit(permit.join(), failure == null))
-                .thenApply(Bodies::parseUpdateCount);
+                .thenApply(response -> Bodies.parse(response, ImportResponse.class));
     }
 
-    long importStream(ImportFormat format, @Nullable String tag, boolean replace, InputStream body) throws IOException {
+    ImportResponse importStream(ImportParameters parameters, InputStream body) throws IOException {
         InputStream content = new BufferedInputStream(body);
         content.mark(ImportProducers.IDENTIFYING_BYTES);
-        Identity identity = Identity.of(format, tag, replace, content.readNBytes(ImportProducers.IDENTIFYING_BYTES));
+        Identity identity = Identity.of(parameters, content.readNBytes(ImportProducers.IDENTIFYING_BYTES));
         content.reset();
         Permit permit = awaitPermit(identity);
         boolean hasSucceeded = false;
         try {
-            long pairCount = uploadStream(createTarget(permit), content);
+            ImportResponse response = uploadStream(createTarget(parameters, permit), content);
             hasSucceeded = true;
-            return pairCount;
+            return response;
         } finally {
             producers.releasePermit(permit, hasSucceeded);
         }
@@ -71,15 +71,17 @@ final class ImportSender {
         return dispatcher.send(request, List.of(dispatcher.getEndpoints().chooseAny()));
     }
 
-    private long uploadStream(String target, InputStream body) throws IOException {
+    private ImportResponse uploadStream(String target, InputStream body) throws IOException {
         dispatcher.refreshMembers();
         List<Endpoint> unreachable = new ArrayList<>();
         Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
         while (true) {
             try {
-                return Bodies.parseUpdateCount(dispatcher
-                        .getTransport()
-                        .upload(endpoint.url, target, body, timeout.multipliedBy(STALL_TIMEOUT_FACTOR)));
+                return Bodies.parse(
+                        dispatcher
+                                .getTransport()
+                                .upload(endpoint.url, target, body, timeout.multipliedBy(STALL_TIMEOUT_FACTOR)),
+                        ImportResponse.class);
             } catch (OrthantException e) {
                 if (e.getCode() == ErrorCode.TRANSPORT) {
                     endpoint.suspect();
@@ -97,17 +99,18 @@ final class ImportSender {
         }
     }
 
-    private String createTarget(Permit permit) {
-        Identity identity = permit.identity();
+    private String createTarget(ImportParameters parameters, Permit permit) {
         Lease producer = permit.producer();
         return Bodies.encodeTarget(
                 "/v1/import",
                 "format",
-                identity.format().getWireName(),
+                parameters.format().getWireName(),
                 "tag",
-                identity.tag(),
+                parameters.tag(),
                 "mode",
-                identity.replace() ? "replace" : null,
+                parameters.replace() ? "replace" : null,
+                "allow_empty",
+                parameters.allowEmpty() ? "true" : null,
                 "producer_id",
                 producer.producerId(),
                 "sequence",

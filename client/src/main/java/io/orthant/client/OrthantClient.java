@@ -8,6 +8,8 @@ import io.orthant.client.api.CountsResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.ImportResponse;
 import io.orthant.client.api.NodeInfo;
 import io.orthant.client.api.NodesResponse;
 import io.orthant.client.api.OverlapResponse;
@@ -230,13 +232,28 @@ public final class OrthantClient implements AutoCloseable {
 
     public CompletableFuture<Long> importDataAsync(
             ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
-        return importer.importBytes(format, tag, replace, body);
+        return importDataAsync(new ImportParameters(format, tag, replace, false), body)
+                .thenApply(ImportResponse::updateCount);
     }
 
     /** Imports a stream of any length in bounded memory. Does not close {@code body}. */
     public long importData(ImportFormat format, @Nullable String tag, boolean replace, InputStream body)
             throws IOException {
-        return importer.importStream(format, tag, replace, body);
+        return importData(new ImportParameters(format, tag, replace, false), body)
+                .updateCount();
+    }
+
+    /** Imports a body with any parameters, and also returns the columns that were ignored. */
+    public ImportResponse importData(ImportParameters parameters, byte[] body) {
+        return await(importDataAsync(parameters, body));
+    }
+
+    public CompletableFuture<ImportResponse> importDataAsync(ImportParameters parameters, byte[] body) {
+        return importer.importBytes(parameters, body);
+    }
+
+    public ImportResponse importData(ImportParameters parameters, InputStream body) throws IOException {
+        return importer.importStream(parameters, body);
     }
 
     /** Stores an audience as a tag and returns its size. */

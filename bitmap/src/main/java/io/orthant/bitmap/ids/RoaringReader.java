@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Reads an untrusted bitmap in the portable format of RoaringFormatSpec, one container at a time, and validates all of
+ * Reads an untrusted bitmap in a {@link RoaringLayout}, one container at a time, and validates all of
  * it. The library's own reader needs the whole bitmap on the heap; this one needs at most 600 KiB.
  */
 public final class RoaringReader {
@@ -23,7 +23,7 @@ public final class RoaringReader {
     private final byte[] payload = new byte[IdSet.BITSET_BYTES];
     private final long[] words = new long[IdSet.WORD_COUNT];
     private final InputStream input;
-    private boolean is64Bit;
+    private RoaringLayout layout = RoaringLayout.PORTABLE_32;
     private long byteOffset;
     private long remainingBucketCount;
     private long bucketKey;
@@ -40,22 +40,23 @@ public final class RoaringReader {
     }
 
     /** Starts reading a bitmap at the current position of the input. */
-    public void beginBitmap(boolean is64Bit) throws IOException {
-        this.is64Bit = is64Bit;
+    public void beginBitmap(RoaringLayout layout) throws IOException {
+        this.layout = layout;
         byteOffset = 0;
         bucketKey = -1;
         containerCount = 0;
         containerIndex = 0;
         remainingBucketCount = 1;
-        if (is64Bit) {
+        if (layout == RoaringLayout.JAVA_LEGACY_64) {
+            // The first byte says whether keys are ordered as signed numbers, which is the same order below 2^63.
+            readFully(payload, 1);
+            remainingBucketCount = Integer.toUnsignedLong(Integer.reverseBytes(readInt()));
+        } else if (layout == RoaringLayout.PORTABLE_64) {
             readFully(payload, Long.BYTES);
             remainingBucketCount = (long) ByteSink.LONGS.get(payload, 0);
-            int firstInt = (int) remainingBucketCount;
             if (remainingBucketCount < 0 || remainingBucketCount > 1L << 31) {
                 throw createError("the bucket count " + Long.toUnsignedString(remainingBucketCount) + " is above 2^31"
-                        + (firstInt == COOKIE_WITHOUT_RUNS || (char) firstInt == COOKIE_WITH_RUNS
-                                ? "; the input looks like the 32-bit format"
-                                : ""));
+                        + (isCookie((int) remainingBucketCount) ? "; the input looks like the 32-bit format" : ""));
             }
         }
     }
@@ -102,8 +103,17 @@ public final class RoaringReader {
         return true;
     }
 
+    static boolean isCookie(int value) {
+        return value == COOKIE_WITHOUT_RUNS || (char) value == COOKIE_WITH_RUNS;
+    }
+
     private void readBucketHeader() throws IOException {
-        long key = is64Bit ? Integer.toUnsignedLong(readInt()) : 0;
+        long key = Integer.toUnsignedLong(
+                switch (layout) {
+                    case PORTABLE_32 -> 0;
+                    case PORTABLE_64 -> readInt();
+                    case JAVA_LEGACY_64 -> Integer.reverseBytes(readInt());
+                });
         if (key > Integer.MAX_VALUE) {
             throw createError("bucket key " + key + " holds IDs of 2^63 or more");
         }
@@ -114,9 +124,10 @@ public final class RoaringReader {
         bucketOffset = byteOffset;
         int cookie = readInt();
         boolean hasRuns = (char) cookie == COOKIE_WITH_RUNS;
-        if (!hasRuns && cookie != COOKIE_WITHOUT_RUNS) {
+        if (!isCookie(cookie)) {
             throw createError("the cookie is " + Integer.toUnsignedString(cookie) + ", expected " + COOKIE_WITHOUT_RUNS
-                    + " or " + COOKIE_WITH_RUNS + "; the input is not in the portable " + (is64Bit ? 64 : 32)
+                    + " or " + COOKIE_WITH_RUNS + "; the input is not in the portable "
+                    + (layout == RoaringLayout.PORTABLE_32 ? 32 : 64)
                     + "-bit format");
         }
         int count = hasRuns ? (cookie >>> Character.SIZE) + 1 : readInt();

@@ -79,7 +79,7 @@ class RoaringReaderTest {
 
     private static IdSet readBitmap(byte[] bytes, boolean is64Bit) throws IOException {
         RoaringReader reader = new RoaringReader(new ByteArrayInputStream(bytes));
-        reader.beginBitmap(is64Bit);
+        reader.beginBitmap(is64Bit ? RoaringLayout.PORTABLE_64 : RoaringLayout.PORTABLE_32);
         IdSet.Builder builder = new IdSet.Builder();
         while (reader.readChunk(builder)) {}
         return builder.build();

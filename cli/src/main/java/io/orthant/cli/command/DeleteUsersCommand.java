@@ -1,12 +1,13 @@
 package io.orthant.cli.command;
 
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.cli.importing.Source;
 import io.orthant.client.OrthantClient;
 import io.orthant.server.ingest.InvalidImportException;
 import io.orthant.server.ingest.TableImportReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,9 +62,9 @@ public final class DeleteUsersCommand implements Callable<Integer> {
     }
 
     private static void readUserIds(Path file, LongConsumer userIds) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            TableImportReader.readUserIds(input, userIds);
-        } catch (InvalidImportException e) {
+        try (InputStream input = Source.openFile(file)) {
+            ImportCommand.printIgnoredColumns(TableImportReader.readUserIds(input, userIds));
+        } catch (InvalidImportException | ZipException | EOFException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }
     }

@@ -1,5 +1,6 @@
 package io.orthant.cli.command;
 
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.cli.importing.BulkImport;
 import io.orthant.cli.importing.ImportSettings;
 import io.orthant.client.OrthantClient;
@@ -50,6 +51,9 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--replace", description = "Replace the tag's members instead of adding to them.")
     private boolean replaces;
 
+    @Option(names = "--allow-empty", description = "Let --replace empty a tag if its input has no users.")
+    private boolean allowsEmpty;
+
     @Option(
             names = "--parallelism",
             paramLabel = "N",
@@ -62,7 +66,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ImportSettings settings = new ImportSettings(format, tag, tagPrefix, replaces, parallelism);
+        ImportSettings settings = new ImportSettings(format, tag, tagPrefix, replaces, allowsEmpty, parallelism);
         boolean isInteractive = Terminal.isInteractive();
         String lineStart = isInteractive ? "\r\u001B[K" : "";
         long startNanos = System.nanoTime();
@@ -86,6 +90,7 @@ public final class ImportCommand implements Callable<Integer> {
                 throw e;
             } finally {
                 System.err.print(lineStart);
+                printIgnoredColumns(bulkImport.listIgnoredColumns());
             }
             BulkImport.Progress result = bulkImport.getProgress();
             System.out.printf(
@@ -97,6 +102,13 @@ public final class ImportCommand implements Callable<Integer> {
                     (System.nanoTime() - startNanos) / 1e9);
         }
         return 0;
+    }
+
+    static void printIgnoredColumns(List<String> names) {
+        if (!names.isEmpty()) {
+            System.err.println("Ignored columns: "
+                    + String.join(", ", names.stream().map(TagNames::describe).toList()));
+        }
     }
 
     private static String describe(BulkImport.Progress progress) {

@@ -6,6 +6,8 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.ImportResponse;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,6 +57,7 @@ public final class BulkImport {
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicLong pairCount = new AtomicLong();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private final Set<String> ignoredColumns = new CopyOnWriteArraySet<>();
     private volatile List<Source> sources = List.of();
     private volatile long totalBytes;
 
@@ -89,6 +94,11 @@ public final class BulkImport {
     /** Any thread may call this during the import. */
     public Progress getProgress() {
         return new Progress(finishedSourceCount.get(), sources.size(), readBytes.get(), totalBytes, pairCount.get());
+    }
+
+    /** Returns the columns that were ignored in any finished source. */
+    public List<String> listIgnoredColumns() {
+        return List.copyOf(ignoredColumns);
     }
 
     private void validate(List<Source> found) {
@@ -141,8 +151,9 @@ public final class BulkImport {
             sourceBytes.addAndGet(byteCount);
             readBytes.addAndGet(byteCount);
         })) {
-            ImportFormat format = settings.detectFormat(source, content);
-            String tag = settings.getTag(source, format);
+            ImportParameters parameters = settings.chooseParameters(source, content);
+            ImportFormat format = parameters.format();
+            String tag = parameters.tag();
             boolean isBitmap = format == ImportFormat.ROARING32 || format == ImportFormat.ROARING64;
             if (isBitmap
                     && tag != null
@@ -157,13 +168,17 @@ public final class BulkImport {
                 }
                 content.reset();
             }
-            long sourcePairCount = client.importData(format, tag, settings.replaces(), content);
+            ImportResponse response = client.importData(parameters, content);
+            ignoredColumns.addAll(response.ignoredColumns());
             finishedSourceCount.incrementAndGet();
-            return sourcePairCount;
+            return response.updateCount();
         } catch (OrthantException e) {
             readBytes.addAndGet(-sourceBytes.get());
             if (settings.tag() == null && e.getDetail().contains("found no header")) {
                 throw new OrthantException(e.getCode(), e.getDetail() + "; for a list of IDs, pass --tag", e);
+            }
+            if (e.getDetail().contains("allow_empty=true")) {
+                throw new OrthantException(e.getCode(), e.getDetail().replace("allow_empty=true", "--allow-empty"), e);
             }
             throw e;
         }

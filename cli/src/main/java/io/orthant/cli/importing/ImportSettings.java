@@ -1,12 +1,12 @@
 package io.orthant.cli.importing;
 
+import io.orthant.bitmap.ids.RoaringLayout;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
 import io.orthant.server.ingest.TableImportReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param tag null takes the tag of a bitmap or an ID list from {@code tagPrefix} and the file name
  */
 public record ImportSettings(
-        @Nullable ImportFormat format, @Nullable String tag, String tagPrefix, boolean replaces, int parallelism) {
-    private static final int HEADER_BYTES = 16;
-    private static final int ROARING_COOKIE = 12_346;
-    private static final int ROARING_RUN_COOKIE = 12_347;
-    private static final int BUNDLE_MAGIC = 'O' | 'R' << 8 | 'B' << 16 | '1' << 24;
+        @Nullable ImportFormat format,
+        @Nullable String tag,
+        String tagPrefix,
+        boolean replaces,
+        boolean allowsEmpty,
+        int parallelism) {
+    private static final String BUNDLE_MAGIC = "ORB1";
 
     public ImportSettings {
         if (parallelism < 1 || parallelism > 256) {
@@ -32,28 +34,29 @@ public record ImportSettings(
     }
 
     /** Peeks at {@code content} without consuming it. */
-    ImportFormat detectFormat(Source source, BufferedInputStream content) throws IOException {
-        if (format != null) {
-            return format;
-        }
-        content.mark(HEADER_BYTES);
-        byte[] bytes = content.readNBytes(HEADER_BYTES);
+    ImportParameters chooseParameters(Source source, BufferedInputStream content) throws IOException {
+        ImportFormat sourceFormat = format != null ? format : detectFormat(content);
+        boolean needsTag = switch (sourceFormat) {
+            case IDS, ROARING32, ROARING64 -> true;
+            case CSV -> format == null && source.isZipEntry() && !source.hasTableExtension();
+            case BUNDLE -> false;
+        };
+        String sourceTag = tag == null && (needsTag || !tagPrefix.isEmpty()) ? deriveTag(source) : tag;
+        return new ImportParameters(sourceFormat, sourceTag, replaces, allowsEmpty);
+    }
+
+    /** Text is sent as CSV, which covers ID lists; only the user may state that an ambiguous line is a list of IDs. */
+    private static ImportFormat detectFormat(BufferedInputStream content) throws IOException {
+        content.mark(RoaringLayout.HEADER_BYTES);
+        byte[] header = content.readNBytes(RoaringLayout.HEADER_BYTES);
         content.reset();
-        ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(bytes, HEADER_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
-        // The 64-bit format starts with a bucket count, which can equal a cookie, so it is tested first.
-        if (bytes.length >= Long.BYTES
-                && header.getInt(Integer.BYTES) == 0
-                && (bytes.length == Long.BYTES ? header.getInt(0) == 0 : isRoaringCookie(header.getInt(12)))) {
-            return ImportFormat.ROARING64;
+        RoaringLayout layout = RoaringLayout.detectLayout(header);
+        if (layout != null) {
+            return layout == RoaringLayout.PORTABLE_32 ? ImportFormat.ROARING32 : ImportFormat.ROARING64;
         }
-        if (isRoaringCookie(header.getInt(0))) {
-            return ImportFormat.ROARING32;
-        }
-        if (header.getInt(0) == BUNDLE_MAGIC) {
-            return ImportFormat.BUNDLE;
-        }
-        boolean isIdList = tag != null || !tagPrefix.isEmpty() || (source.isZipEntry() && !source.hasTableExtension());
-        return isIdList ? ImportFormat.IDS : ImportFormat.CSV;
+        return new String(header, StandardCharsets.US_ASCII).startsWith(BUNDLE_MAGIC)
+                ? ImportFormat.BUNDLE
+                : ImportFormat.CSV;
     }
 
     /** Returns whether a source certainly has no removals. Adds commute, so such sources can load in any order. */
@@ -62,27 +65,19 @@ public record ImportSettings(
             return false;
         }
         try (BufferedInputStream content = source.openContent(byteCount -> {})) {
-            ImportFormat sourceFormat = detectFormat(source, content);
-            boolean isTable = sourceFormat == ImportFormat.CSV || sourceFormat == ImportFormat.IDS;
-            return !isTable || TableImportReader.isAddOnly(content, getTag(source, sourceFormat) != null);
+            ImportParameters parameters = chooseParameters(source, content);
+            boolean isTable = parameters.format() == ImportFormat.CSV || parameters.format() == ImportFormat.IDS;
+            return !isTable || TableImportReader.isAddOnly(content, parameters.tag() != null);
         } catch (IOException e) {
             return false; // The upload reports the error.
         }
     }
 
-    @Nullable
-    String getTag(Source source, ImportFormat sourceFormat) {
-        if (tag != null || sourceFormat == ImportFormat.CSV || sourceFormat == ImportFormat.BUNDLE) {
-            return tag;
-        }
+    private String deriveTag(Source source) {
         if (source.getStem().isEmpty()) {
             throw new IllegalArgumentException(
                     source.location() + " has no file name to take the tag from; pass --tag");
         }
         return tagPrefix + source.getStem();
-    }
-
-    private static boolean isRoaringCookie(int value) {
-        return value == ROARING_COOKIE || (value & 0xFFFF) == ROARING_RUN_COOKIE;
     }
 }

@@ -5,6 +5,8 @@ import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.LongConsumer;
 
 /**
@@ -14,12 +16,21 @@ import java.util.function.LongConsumer;
  * @param byteCount the bytes that {@code opener} delivers; 0 for a pipe
  * @param isRepeatable false for a pipe, which can be read only once
  */
-record Source(
+public record Source(
         String location, String fileName, long byteCount, boolean isZipEntry, boolean isRepeatable, Opener opener) {
 
     /** Opens the stored bytes. */
-    interface Opener {
+    public interface Opener {
         InputStream open() throws IOException;
+    }
+
+    /** Opens a file or a named pipe, decompressed if it is gzipped. */
+    public static InputStream openFile(Path path) throws IOException {
+        return ofPipe(path).openContent(_ -> {});
+    }
+
+    static Source ofPipe(Path path) {
+        return new Source(path.toString(), "", 0, false, false, () -> Files.newInputStream(path));
     }
 
     /** Opens the content, decompressed if it is gzipped, and reports the stored bytes as they are read. */

@@ -43,7 +43,8 @@ final class SourceList implements Closeable {
                 for (Path file : files.filter(entry -> !Files.isDirectory(entry))
                         .sorted()
                         .toList()) {
-                    if (isVisible(path.relativize(file).toString(), file.toString())) {
+                    if (isDataFile(
+                            path.relativize(file).toString(), file.toFile().length(), file.toString())) {
                         add(file);
                     }
                 }
@@ -51,7 +52,7 @@ final class SourceList implements Closeable {
         } else if (!Files.exists(path)) {
             throw new NoSuchFileException(path.toString());
         } else if (!Files.isRegularFile(path)) {
-            sources.add(new Source(path.toString(), "", 0, false, false, () -> Files.newInputStream(path)));
+            sources.add(Source.ofPipe(path));
         } else if (isZip(path)) {
             addArchive(path);
         } else {
@@ -85,7 +86,7 @@ final class SourceList implements Closeable {
         }
         for (ZipEntry entry : Collections.list(archive.entries())) {
             String location = path + ":" + entry.getName();
-            if (!entry.isDirectory() && isVisible(entry.getName(), location)) {
+            if (!entry.isDirectory() && isDataFile(entry.getName(), entry.getSize(), location)) {
                 String fileName = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
                 sources.add(
                         new Source(location, fileName, entry.getSize(), true, true, () -> openEntry(archive, entry)));
@@ -107,12 +108,13 @@ final class SourceList implements Closeable {
         };
     }
 
-    private boolean isVisible(String relativePath, String location) {
+    private boolean isDataFile(String relativePath, long byteCount, String location) {
         boolean isHidden = relativePath.matches("(?s)(.*/)?\\.[^./].*");
-        if (isHidden) {
+        // Hadoop writes a hidden checksum file beside each part file.
+        if (isHidden && !relativePath.endsWith(".crc")) {
             warnings.accept("skipping hidden file " + location);
         }
-        return !isHidden;
+        return !isHidden && JobOutput.isDataFile(relativePath, byteCount, location);
     }
 
     private static boolean isZip(Path path) throws IOException {

@@ -1,6 +1,7 @@
 package io.orthant.server.ingest;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The kinds of ignored columns, by the values that mark a row as a removal. Without an op column such a row would add. */
@@ -9,29 +10,70 @@ enum IgnoredColumn {
     OPERATION,
     /** Named like {@code is_deleted} or {@code removed_at}. */
     REMOVAL_FLAG,
+    /** Named like {@code is_current}, in a table that also keeps the rows that no longer hold. */
+    CURRENT_FLAG,
     OTHER;
 
-    private static final List<String> REMOVAL_WORDS =
-            List.of("remove", "removed", "removal", "delete", "deleted", "deletion", "untag", "untagged", "unassign");
+    private static final List<String> REMOVAL_WORDS = List.of(
+            "remove",
+            "removed",
+            "removal",
+            "delete",
+            "deleted",
+            "deletion",
+            "erasure",
+            "untag",
+            "untagged",
+            "unassign");
 
     /** Elsewhere these are ordinary data, such as a grade, an airport or a missing value. */
-    private static final List<String> REMOVAL_CODES =
-            List.of("d", "r", "-", "-1", "del", "rem", "rm", "drop", "erase", "unset", "exclude", "subtract");
+    private static final List<String> REMOVAL_CODES = List.of(
+            "d",
+            "r",
+            "-",
+            "-1",
+            "del",
+            "rem",
+            "rm",
+            "drop",
+            "erase",
+            "unset",
+            "exclude",
+            "subtract",
+            "update_preimage");
 
-    private static final List<String> UNSET_FLAGS =
-            List.of("false", "f", "no", "n", "0", "0.0", "-", "null", "\\N", "none", "nan", "nat", "na", "n/a");
+    private static final List<String> FALSE_VALUES = List.of("false", "f", "no", "n", "0", "0.0");
+    private static final List<String> NULL_VALUES =
+            List.of("-", "null", "\\N", "\\\\N", "none", "nan", "nat", "na", "n/a", "<na>");
 
+    // Replication tools put their own name first, as in _fivetran_deleted and _ab_cdc_deleted_at, so these match the
+    // last words.
     private static final Pattern OPERATION_NAME = Pattern.compile(
-            "(cdc|row|tag|metadata)?(op|operation|action|change|command|cmd|delta|diff|sign)(type|code|kind|name)?");
+            "(cdc|row|tag|metadata)?(op|oper|operation|action|change|command|cmd|delta|diff|sign)(type|code|kind|name)?");
     private static final Pattern REMOVAL_FLAG_NAME = Pattern.compile(
-            "(is|to|was|soft|cdc|tag)?(" + String.join("|", REMOVAL_WORDS) + ")(flag|at|on|date|time)?");
+            "(is|to|was|soft|cdc|tag)?(" + String.join("|", REMOVAL_WORDS)
+                    + "|tombstone)(flag|flg|ind|yn|at|on|date|dt|time|timestamp|ts|utc|ms){0,3}|del(flag|flg)|dbtvalidto");
+    private static final Pattern CURRENT_FLAG_NAME = Pattern.compile("fivetranactive|iscurrent|currentflag");
 
-    /** @param name in lower case and without punctuation */
+    private static final Pattern WORD_BOUNDARY = Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})");
+
+    /** No pattern needs more words than {@code deleted_at_date_utc} has. */
+    private static final int MAX_WORD_COUNT = 4;
+
     static IgnoredColumn classifyName(String name) {
-        if (OPERATION_NAME.matcher(name).matches()) {
-            return OPERATION;
+        String suffix = "";
+        List<String> words = WORD_BOUNDARY.splitAsStream(name).toList().reversed();
+        for (String word : words.subList(0, Math.min(words.size(), MAX_WORD_COUNT))) {
+            suffix = word.toLowerCase(Locale.ROOT) + suffix;
+            if (OPERATION_NAME.matcher(suffix).matches()) {
+                return OPERATION;
+            } else if (REMOVAL_FLAG_NAME.matcher(suffix).matches()) {
+                return REMOVAL_FLAG;
+            } else if (CURRENT_FLAG_NAME.matcher(suffix).matches()) {
+                return CURRENT_FLAG;
+            }
         }
-        return REMOVAL_FLAG_NAME.matcher(name).matches() ? REMOVAL_FLAG : OTHER;
+        return OTHER;
     }
 
     /** Tests a nonempty field without padding. */
@@ -39,7 +81,10 @@ enum IgnoredColumn {
         return switch (this) {
             case OPERATION ->
                 matchesAny(REMOVAL_WORDS, buffer, start, end) || matchesAny(REMOVAL_CODES, buffer, start, end);
-            case REMOVAL_FLAG -> !matchesAny(UNSET_FLAGS, buffer, start, end);
+            case REMOVAL_FLAG ->
+                !matchesAny(FALSE_VALUES, buffer, start, end) && !matchesAny(NULL_VALUES, buffer, start, end);
+            case CURRENT_FLAG ->
+                matchesAny(FALSE_VALUES, buffer, start, end) || OTHER.indicatesRemoval(buffer, start, end);
             case OTHER -> matchesAny(REMOVAL_WORDS, buffer, start, end);
         };
     }

@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag not normalized yet; required for formats that name no tags
  * @param replaces whether the input replaces the members of {@code tag} instead of adding to them
+ * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
  * @param isAbandoned returns true once the client has disconnected
  */
 public record ImportOptions(
-        ImportFormat format, @Nullable String tag, boolean replaces, WriteOptions write, BooleanSupplier isAbandoned) {}
+        ImportFormat format,
+        @Nullable String tag,
+        boolean replaces,
+        boolean allowsEmpty,
+        WriteOptions write,
+        BooleanSupplier isAbandoned) {}

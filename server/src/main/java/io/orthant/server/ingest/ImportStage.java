@@ -31,6 +31,7 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     private final ClusterAdmin admin;
     private final LongSupplier bodyByteCount;
     private final ImportBatch.Sink sink;
+    private boolean hasAdds;
 
     ImportStage(Disk disk, long importId, ClusterAdmin admin, LongSupplier bodyByteCount, ImportBatch.Sink sink) {
         this.disk = disk;
@@ -51,6 +52,7 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
         } catch (IOException e) {
             throw createDiskError(e);
         }
+        hasAdds |= batch.hasAdds() && batch.submittedCount() > 0;
         regions.addBatch(batch.updates());
         if (bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES
                 && (!regions.hasUnannouncedData() || spool.getByteCount() >= STEP_BYTES)) {
@@ -61,6 +63,11 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
                     "the first " + bodyByteCount.getAsLong() + " bytes of the import expand to more than "
                             + MAX_STAGED_BYTES + " bytes; split it, or send it without compression");
         }
+    }
+
+    /** Returns whether any batch so far adds a user. */
+    boolean hasAdds() {
+        return hasAdds;
     }
 
     void releaseBatches() {

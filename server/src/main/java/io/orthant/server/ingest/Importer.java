@@ -6,6 +6,7 @@ import io.orthant.bitmap.ids.InvalidRoaringException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportResponse;
 import io.orthant.server.coordinator.read.BulkPacer;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
@@ -15,8 +16,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -35,9 +36,6 @@ public final class Importer {
 
     /** A waiting import holds only its connection. */
     private static final int MAX_WAITING_COUNT = 256;
-
-    /** Far more than the byte order mark and line ends that a tool writes around no data. */
-    private static final int MAX_BLANK_BYTES = 4096;
 
     private final Environment environment;
     private final WriteCoordinator writes;
@@ -65,19 +63,20 @@ public final class Importer {
     }
 
     /**
-     * Blocks until all of {@code body} is durable, and returns the number of pairs in it.
+     * Blocks until all of {@code body} is durable.
      *
      * @throws OrthantException whose detail says how much of the input was imported
      */
-    public long importStream(InputStream body, ImportOptions options) {
+    public ImportResponse importStream(InputStream body, ImportOptions options) {
         String tag = getValidTag(options);
         BatchSender sender = new BatchSender(writes, pacer, environment.loop(), options);
         acquirePermit(options.write().timeout());
         try {
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
-                readBody(countedBody, options, tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
-                return sender.finishImport();
+                List<String> ignoredColumns =
+                        readBody(countedBody, options, tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
+                return new ImportResponse(sender.finishImport(), ignoredColumns);
             }
             try (TagReplacer replacer = new TagReplacer(
                     replaceContext,
@@ -85,8 +84,8 @@ public final class Importer {
                     isRoaring(options.format()),
                     sender,
                     options.write().timeout())) {
-                readBody(countedBody, options, tag, replacer);
-                return replacer.finishReplacement();
+                List<String> ignoredColumns = readBody(countedBody, options, tag, replacer);
+                return new ImportResponse(replacer.finishReplacement(), ignoredColumns);
             }
         } catch (IOException e) {
             throw new OrthantException(
@@ -100,20 +99,20 @@ public final class Importer {
         }
     }
 
-    private void readBody(ImportBody body, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
+    /** Returns the names of the ignored columns. */
+    private List<String> readBody(ImportBody body, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
             throws IOException {
         ImportFormat format = options.format();
         try (InputStream content = body.openContent();
                 ImportStage stage = new ImportStage(
                         environment.disk(), nextImportId.getAndIncrement(), admin, body::getByteCount, sink)) {
-            if (options.replaces()) {
-                requireNonBlank(content);
-            }
+            List<String> ignoredColumns = List.of();
             switch (format) {
                 case CSV, IDS ->
-                    new TableImportReader(
+                    ignoredColumns = new TableImportReader(
                                     content,
                                     tag,
+                                    format == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT,
                                     task -> environment.workers().execute(Workers.Priority.BULK, task),
                                     TableImportReader.BLOCK_BYTES,
                                     stage)
@@ -123,21 +122,12 @@ public final class Importer {
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
                 case BUNDLE -> new RoaringImportReader(content, stage).readBundle();
             }
+            if (options.replaces() && !options.allowsEmpty() && !stage.hasAdds()) {
+                throw new InvalidImportException("the input is empty or adds no user, as after a failed export;"
+                        + " to empty the tag, pass allow_empty=true");
+            }
             stage.releaseBatches();
-        }
-    }
-
-    /** Peeks at {@code content}, which a failed export leaves blank whether or not it was compressed afterwards. */
-    private static void requireNonBlank(InputStream content) throws IOException {
-        content.mark(MAX_BLANK_BYTES);
-        byte[] start = content.readNBytes(MAX_BLANK_BYTES);
-        content.reset();
-        if (start.length < MAX_BLANK_BYTES
-                && new String(start, StandardCharsets.UTF_8)
-                        .replace("\uFEFF", "")
-                        .isBlank()) {
-            throw new InvalidImportException(
-                    "the input is empty, as after a failed export; to empty the tag, import only the header user_id");
+            return ignoredColumns;
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.InvalidRoaringException;
+import io.orthant.bitmap.ids.RoaringLayout;
 import io.orthant.bitmap.ids.RoaringReader;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
@@ -15,7 +16,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 
-/** Reads one portable Roaring bitmap, or a bundle of named ones, into batches. */
+/** Reads one Roaring bitmap, or a bundle of named ones, into batches. */
 final class RoaringImportReader {
     /** A batch usually goes to one range, whose other updates wait 2 to 15 ms behind it. */
     private static final int BATCH_BYTES = 384 << 10;
@@ -39,7 +40,7 @@ final class RoaringImportReader {
     }
 
     void readBitmap(String tag, boolean is64Bit) throws IOException {
-        readChunks(tag, is64Bit);
+        readChunks(tag, is64Bit ? peek64BitLayout(Long.MAX_VALUE) : RoaringLayout.PORTABLE_32);
         finishInput("the Roaring bitmap, which ends at byte " + reader.getByteOffset());
     }
 
@@ -56,7 +57,7 @@ final class RoaringImportReader {
             String tag = decodeTag(readBytes(nameLength));
             long declaredBytes = Integer.toUnsignedLong(readBytes(Integer.BYTES).getInt());
             try {
-                readChunks(tag, true);
+                readChunks(tag, peek64BitLayout(declaredBytes));
             } catch (InvalidRoaringException e) {
                 throw createEntryError("tag " + TagNames.describe(tag) + ": " + e.getMessage());
             }
@@ -68,8 +69,17 @@ final class RoaringImportReader {
         finishInput("the end marker of the bundle");
     }
 
-    private void readChunks(String tag, boolean is64Bit) throws IOException {
-        reader.beginBitmap(is64Bit);
+    private RoaringLayout peek64BitLayout(long maxBytes) throws IOException {
+        input.mark(RoaringLayout.HEADER_BYTES);
+        byte[] header = input.readNBytes((int) Math.min(maxBytes, RoaringLayout.HEADER_BYTES));
+        input.reset();
+        return RoaringLayout.detectLayout(header) == RoaringLayout.JAVA_LEGACY_64
+                ? RoaringLayout.JAVA_LEGACY_64
+                : RoaringLayout.PORTABLE_64;
+    }
+
+    private void readChunks(String tag, RoaringLayout layout) throws IOException {
+        reader.beginBitmap(layout);
         boolean hasMore;
         do {
             hasMore = reader.readChunk(ids);

@@ -10,24 +10,31 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.SequenceInputStream;
+import java.nio.CharBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses consecutive lines of a table, in UTF-8, into batches. The result depends only on these lines. */
 final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
+    /** Where parsing stopped. */
+    enum Outcome {
+        END_OF_BLOCK,
+        /** At a row whose quoted field continues after the block. */
+        OPEN_QUOTE,
+        /** At a row that may be valid if a backslash escapes a quote. */
+        INVALID_QUOTING,
+        INVALID_VALUE
+    }
+
     /**
-     * The outcome of a block.
+     * The rows before the end of the block, or before the row at which parsing stopped.
      *
-     * @param lineCount the lines before the end of the block, or before the row at which parsing stopped
-     * @param hasOpenQuote whether parsing stopped at a row whose quoted field continues after the block
-     * @param error the cause if parsing stopped at an invalid row
+     * @param removalCounts for each ignored column, the rows that it marks as a removal
+     * @param error the cause, unless the outcome is {@code END_OF_BLOCK}
      */
-    record Result(
-            List<ImportBatch> batches,
-            long lineCount,
-            boolean hasOpenQuote,
-            @Nullable String error) {}
+    record Result(List<ImportBatch> batches, long lineCount, long[] removalCounts, Outcome outcome, String error) {}
 
     /**
      * Appended as a last line. The parser closes an open quote silently at the end of the input, which would hide every
@@ -50,11 +57,20 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+");
 
+    /** What databases, data frames and spreadsheets write for a missing value. NA and None are ordinary tags too often. */
+    private static final Pattern NULL_MARKER =
+            Pattern.compile("\\\\{1,2}N|NULL|null|NaN|<NA>|#N/A|#REF!|#VALUE!|#NAME\\?");
+
     private final TableLayout layout;
+    private final TableUsage usage;
+    private final List<IgnoredColumn> columnKinds;
+    private final long[] removalCounts;
+    private final QuotingCheck quoting;
     private final @Nullable String tagParameter;
     private final char[] tagParameterChars;
     private final PairCollector collector = new PairCollector();
 
+    private final BitSet removalColumns = new BitSet();
     private long userId;
     private String userIdText = "";
     private int tagNumber;
@@ -65,8 +81,13 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private boolean hasOpenQuote;
 
     /** @param tagParameter the tag of all rows, or null if a column names it */
-    TableBlockParser(TableLayout layout, @Nullable String tagParameter) {
+    TableBlockParser(TableLayout layout, @Nullable String tagParameter, TableUsage usage) {
         this.layout = layout;
+        this.usage = usage;
+        columnKinds =
+                layout.columnNames().stream().map(IgnoredColumn::classifyName).toList();
+        removalCounts = new long[columnKinds.size()];
+        quoting = new QuotingCheck(layout);
         this.tagParameter = tagParameter;
         tagParameterChars = tagParameter == null ? new char[0] : tagParameter.toCharArray();
     }
@@ -86,6 +107,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 if (hasOpenQuote) {
                     break;
                 }
+                String ambiguity = quoting.findAmbiguity(getFieldCount());
+                if (ambiguity != null) {
+                    return createResult(lineCount, Outcome.INVALID_QUOTING, ambiguity);
+                }
                 if (rowError != null) {
                     throw new InvalidImportException(rowError);
                 }
@@ -94,16 +119,22 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 }
             }
         } catch (InvalidImportException e) {
-            return new Result(List.of(), lineCount, false, e.getMessage());
+            return createResult(lineCount, Outcome.INVALID_VALUE, String.valueOf(e.getMessage()));
         } catch (CsvParseException e) {
             Throwable cause = e.getCause();
             if (cause instanceof Error error) {
                 throw error;
             }
             String error = "malformed quoting or an oversized field: " + (cause == null ? e : cause).getMessage();
-            return new Result(List.of(), getStartingLineNumber() - 1, false, error);
+            return createResult(getStartingLineNumber() - 1, Outcome.INVALID_QUOTING, error);
         }
-        return new Result(collector.finishBatches(), lineCount, !hasEnded, null);
+        return hasEnded
+                ? createResult(lineCount, Outcome.END_OF_BLOCK, "")
+                : createResult(lineCount, Outcome.OPEN_QUOTE, "a quote is opened and not closed");
+    }
+
+    private Result createResult(long lineCount, Outcome outcome, String error) {
+        return new Result(collector.finishBatches(), lineCount, removalCounts, outcome, error);
     }
 
     @Override
@@ -116,6 +147,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         isBlank = true;
         isEndMarker = false;
         hasOpenQuote = false;
+        removalColumns.clear();
+        quoting.beginRow();
     }
 
     @Override
@@ -129,6 +162,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             }
             hasOpenQuote |= isQuoted;
         }
+        quoting.addField(column, buffer, start, end, isQuoted);
         while (start < end && isPadding(buffer[start])) {
             start++;
         }
@@ -143,17 +177,21 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             userId = parseDigits(buffer, start, end);
             userIdText = userId < 0 ? new String(buffer, start, end - start) : "";
         } else if (column == layout.tagColumn()) {
-            readTag(buffer, start, end);
+            readTag(buffer, start, end, isQuoted);
         } else if (column == layout.opColumn()) {
             op = new String(buffer, start, end - start);
-        } else if (column >= layout.columnKinds().size() && rowError == null) {
+        } else if (column >= columnKinds.size() && rowError == null) {
             rowError = "field " + (column + 1) + ", " + TagNames.describe(new String(buffer, start, end - start))
                     + (layout.headerLineCount() == 0
                             ? ", is unexpected: without a header that names user_id, each line holds one ID"
                             : ", has no column in the header; quote values that contain the separator");
         } else if (layout.opColumn() == TableLayout.ABSENT
                 && rowError == null
-                && layout.columnKinds().get(column).indicatesRemoval(buffer, start, end)) {
+                && columnKinds.get(column).indicatesRemoval(buffer, start, end)) {
+            removalColumns.set(column);
+            if (usage == TableUsage.USER_DELETION) {
+                return;
+            }
             rowError = "field " + (column + 1) + " is " + TagNames.describe(new String(buffer, start, end - start))
                     + ", which suggests a removal, but without an op column the row would add; turn that column into"
                     + " an op column with the values add and remove, or delete it";
@@ -181,20 +219,47 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             throw new InvalidImportException("tag name is empty");
         }
         collector.addRow(kind, tagNumber, rowUserId);
+        if (!removalColumns.isEmpty()) {
+            removalColumns.stream().forEach(column -> removalCounts[column]++);
+        }
     }
 
-    private void readTag(char[] buffer, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (buffer[index] == REPLACEMENT_CHARACTER) {
-                rowError = "tag " + TagNames.describe(new String(buffer, start, end - start)) + " " + NOT_UTF8;
-                return;
-            }
+    private void readTag(char[] buffer, int start, int end, boolean isQuoted) {
+        String problem = findTagProblem(buffer, start, end, isQuoted);
+        if (problem != null) {
+            rowError = "tag " + TagNames.describe(new String(buffer, start, end - start)) + " " + problem;
+            return;
         }
         try {
             tagNumber = collector.internTag(buffer, start, end);
         } catch (IllegalArgumentException e) {
             rowError = rowError == null ? e.getMessage() : rowError;
         }
+    }
+
+    /** Returns why the characters may not be the tag that the writer of the table meant, or null. */
+    private @Nullable String findTagProblem(char[] buffer, int start, int end, boolean isQuoted) {
+        // The first character spares most tags the pattern.
+        if (!isQuoted
+                && "\\Nn<#".indexOf(buffer[start]) >= 0
+                && NULL_MARKER
+                        .matcher(CharBuffer.wrap(buffer, start, end - start))
+                        .matches()) {
+            return "stands for a missing value; delete the row, or quote the tag if that is its name";
+        }
+        for (int index = start; index < end; index++) {
+            if (buffer[index] == REPLACEMENT_CHARACTER) {
+                return NOT_UTF8;
+            }
+            if (buffer[index] == '\\'
+                    && index > start
+                    && buffer[index - 1] == '\\'
+                    && (isQuoted || layout.separator() == '\t')) {
+                return "has two backslashes in a row, which PostgreSQL, MySQL and Spark write for one; write the tag"
+                        + " without quotes in a comma-separated file, or name it in the request";
+            }
+        }
+        return null;
     }
 
     /** Returns the value of a short run of ASCII digits, or -1 for anything else. */

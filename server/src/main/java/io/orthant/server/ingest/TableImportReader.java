@@ -2,8 +2,10 @@ package io.orthant.server.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.ingest.TableBlockParser.Outcome;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The input is cut at line ends into blocks that are parsed in parallel. A line end may lie inside a quoted field; the
  * next block is then parsed again, from the start of that row.
+ *
+ * <p>A quote inside a quoted field is doubled. From the first row that this rule cannot explain, a backslash may escape it too,
+ * as Spark writes it. Earlier, a backslash before a quote ends a field such as a Windows path.
  */
 public final class TableImportReader {
     /** About 10 ms of parsing. With the start of a line from the previous block, it fits the collector's smallest region. */
@@ -37,9 +42,11 @@ public final class TableImportReader {
     /** Enough for titles, the header and many rows. */
     private static final int SAMPLE_BYTES = 32 << 10;
 
-    private record Block(byte[] bytes, int length, CompletableFuture<TableBlockParser.Result> result) {}
+    private record Block(
+            byte[] bytes, int length, boolean hasEscapedQuotes, CompletableFuture<TableBlockParser.Result> result) {}
 
     private final @Nullable String tagParameter;
+    private final TableUsage usage;
     private final Executor executor;
     private final int blockBytes;
     private final ImportBatch.Sink sink;
@@ -53,25 +60,38 @@ public final class TableImportReader {
     /** The lines whose rows have all been passed to the sink. */
     private long lineCount;
 
-    private boolean hasSentBatch;
+    private long rowCount;
+
+    /** For each ignored column, the rows that it marks as a removal. */
+    private final long[] removalCounts;
+
+    private boolean hasEscapedQuotes;
 
     /** Reads the header. {@code tagParameter} is the tag of all rows, or null if a column names it. */
     TableImportReader(
-            InputStream input, @Nullable String tagParameter, Executor executor, int blockBytes, ImportBatch.Sink sink)
+            InputStream input,
+            @Nullable String tagParameter,
+            TableUsage usage,
+            Executor executor,
+            int blockBytes,
+            ImportBatch.Sink sink)
             throws IOException {
         this.tagParameter = tagParameter;
+        this.usage = usage;
         this.executor = executor;
         this.blockBytes = blockBytes;
         this.sink = sink;
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
-        layout = findLayout(sample, tagParameter != null);
+        layout = findLayout(sample, tagParameter != null, usage);
+        removalCounts = new long[layout.columnNames().size()];
         // The sample may end between the header's carriage return and line feed.
         rows = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
         lineCount = layout.headerLineCount();
         skipLines(rows, lineCount);
     }
 
-    void readRows() throws IOException {
+    /** Returns the names of the ignored columns. */
+    List<String> readRows() throws IOException {
         SingleLineConverter converter = new SingleLineConverter();
         byte[] partialLine = {};
         for (boolean isAtEnd = false; !isAtEnd; ) {
@@ -83,62 +103,88 @@ public final class TableImportReader {
             }
             int length = isAtEnd ? filledLength : findLastLineStart(bytes);
             partialLine = Arrays.copyOfRange(bytes, length, filledLength);
-            pendingBlocks.add(
-                    new Block(bytes, length, CompletableFuture.supplyAsync(() -> parseBlock(bytes, length), executor)));
+            boolean isEscaped = hasEscapedQuotes;
+            pendingBlocks.add(new Block(
+                    bytes,
+                    length,
+                    isEscaped,
+                    CompletableFuture.supplyAsync(() -> parseBlock(bytes, length, isEscaped), executor)));
             boolean isOversized = partialLine.length > MAX_ROW_BYTES;
             while (pendingBlocks.size() >= (isAtEnd || isOversized ? 1 : MAX_PENDING_BLOCK_COUNT)) {
-                finishOldestBlock();
+                finishOldestBlock(isAtEnd && pendingBlocks.size() == 1);
             }
             if (isOversized) {
                 throw createRowError("the row is longer than " + MAX_ROW_BYTES + " bytes");
             }
         }
-        if (openRow.length > 0) {
-            throw createRowError("a quote is opened and never closed");
-        }
-        if (!hasSentBatch && tagParameter != null && layout.opColumn() == TableLayout.ABSENT) {
+        if (rowCount == 0 && tagParameter != null && layout.opColumn() == TableLayout.ABSENT) {
             UpdateBatch creation = new UpdateBatch.Builder()
                     .append(UpdateBatch.Kind.ADD, tagParameter)
                     .build();
             sink.acceptBatch(new ImportBatch(creation, 0, true, false, layout.describeRow(lineCount)));
         }
+        return layout.listIgnoredColumns();
     }
 
-    private TableBlockParser.Result parseBlock(byte[] bytes, int length) {
-        return new TableBlockParser(layout, tagParameter).parseBlock(bytes, length);
+    private TableBlockParser.Result parseBlock(byte[] bytes, int length, boolean isEscaped) {
+        return new TableBlockParser(layout, tagParameter, usage)
+                .parseBlock(isEscaped ? doubleEscapedQuotes(bytes, length) : bytes, length);
     }
 
-    private void finishOldestBlock() throws IOException {
+    /** Returns a copy with standard quoting, because FastCSV has no escape character. */
+    private static byte[] doubleEscapedQuotes(byte[] bytes, int length) {
+        byte[] converted = Arrays.copyOf(bytes, length);
+        boolean isEscaped = false;
+        for (int index = 0; index < length; index++) {
+            if (isEscaped && bytes[index] == '"') {
+                converted[index - 1] = '"';
+            }
+            isEscaped = !isEscaped && bytes[index] == '\\';
+        }
+        return converted;
+    }
+
+    private void finishOldestBlock(boolean isLast) throws IOException {
         Block block = pendingBlocks.remove();
         TableBlockParser.Result result = block.result().join();
         byte[] bytes = block.bytes();
         int length = block.length();
-        if (openRow.length > 0) {
+        if (openRow.length > 0 || block.hasEscapedQuotes() != hasEscapedQuotes) {
             length += openRow.length;
             bytes = Arrays.copyOf(openRow, length);
             System.arraycopy(block.bytes(), 0, bytes, openRow.length, block.length());
-            result = parseBlock(bytes, length);
+            result = parseBlock(bytes, length, hasEscapedQuotes);
         }
+        acceptResult(result, bytes, length, isLast);
+    }
+
+    private void acceptResult(TableBlockParser.Result result, byte[] bytes, int length, boolean isLast)
+            throws IOException {
         List<ImportBatch> batches = result.batches();
         for (int index = 0; index < batches.size(); index++) {
             // Only the last batch of a block is known to end with a line.
             long endLine = lineCount + (index + 1 == batches.size() ? result.lineCount() : 0);
             sink.acceptBatch(batches.get(index).withEndPosition(layout.describeRow(endLine)));
-            hasSentBatch = true;
+            rowCount += batches.get(index).submittedCount();
         }
         lineCount += result.lineCount();
-        if (result.error() != null) {
-            throw createRowError(result.error());
-        }
+        Arrays.setAll(removalCounts, column -> removalCounts[column] + result.removalCounts()[column]);
         openRow = new byte[0];
-        if (result.hasOpenQuote()) {
-            InputStream lines = new ByteArrayInputStream(bytes, 0, length);
-            skipLines(lines, result.lineCount());
-            openRow = lines.readAllBytes();
+        if (result.outcome() == Outcome.END_OF_BLOCK) {
+            return;
         }
-        if (openRow.length > MAX_ROW_BYTES) {
-            throw createRowError("a quote is opened and not closed within " + MAX_ROW_BYTES + " bytes");
+        InputStream lines = new ByteArrayInputStream(bytes, 0, length);
+        skipLines(lines, result.lineCount());
+        openRow = lines.readAllBytes();
+        boolean mayContinue = result.outcome() == Outcome.OPEN_QUOTE && !isLast;
+        if (mayContinue && openRow.length <= MAX_ROW_BYTES) {
+            return;
         }
+        if (result.outcome() == Outcome.INVALID_VALUE || hasEscapedQuotes) {
+            throw createRowError(result.error() + (mayContinue ? " within " + MAX_ROW_BYTES + " bytes" : ""));
+        }
+        hasEscapedQuotes = true;
+        acceptResult(parseBlock(openRow, openRow.length, true), openRow, openRow.length, isLast);
     }
 
     /** Returns the offset after the last line end. A carriage return in the last byte may be half of one. */
@@ -170,31 +216,55 @@ public final class TableImportReader {
     /** Reads the start of a table, and returns whether it is valid and has no op column, so that it only adds. */
     public static boolean isAddOnly(InputStream input, boolean hasTagParameter) throws IOException {
         try {
-            return findLayout(input.readNBytes(SAMPLE_BYTES), hasTagParameter).opColumn() == TableLayout.ABSENT;
+            return findLayout(input.readNBytes(SAMPLE_BYTES), hasTagParameter, TableUsage.ID_IMPORT)
+                            .opColumn()
+                    == TableLayout.ABSENT;
         } catch (InvalidImportException e) {
             return false;
         }
     }
 
-    /** Reads a list with one ID per line, or a table without tag and op columns. Repeated IDs may be passed only once. */
-    public static void readUserIds(InputStream input, LongConsumer userIds) throws IOException {
-        TableImportReader reader = new TableImportReader(input, "unused", Runnable::run, BLOCK_BYTES, batch -> {
-            for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
-                for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                    ids.forEachId(userIds);
-                }
-            }
-        });
+    /** Returns whether a column with this name and value would mark a row as a removal. */
+    public static boolean indicatesRemoval(String columnName, String value) {
+        return !value.isEmpty()
+                && IgnoredColumn.classifyName(columnName).indicatesRemoval(value.toCharArray(), 0, value.length());
+    }
+
+    /**
+     * Reads the users to delete from a list with one ID per line, or a table without tag and op columns. Repeated IDs may be
+     * passed only once. Returns the names of the ignored columns.
+     */
+    public static List<String> readUserIds(InputStream input, LongConsumer userIds) throws IOException {
+        TableImportReader reader =
+                new TableImportReader(input, "unused", TableUsage.USER_DELETION, Runnable::run, BLOCK_BYTES, batch -> {
+                    for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+                        for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
+                            ids.forEachId(userIds);
+                        }
+                    }
+                });
         // A single line with commas could also be one row of a table, whose other values are not user IDs.
         if (reader.layout.isSingleLine() || reader.layout.opColumn() != TableLayout.ABSENT) {
             throw new InvalidImportException("expected one ID per line, or a header with user_id and without op");
         }
-        reader.readRows();
+        List<String> ignoredColumns = reader.readRows();
+        for (int column = 0; column < reader.removalCounts.length; column++) {
+            long removalCount = reader.removalCounts[column];
+            if (removalCount > 0 && removalCount < reader.rowCount) {
+                throw new InvalidImportException("column "
+                        + TagNames.describe(reader.layout.columnNames().get(column))
+                        + " marks only " + removalCount + " of " + reader.rowCount
+                        + " rows as a deletion, but every row would"
+                        + " delete its user; remove the other rows, or that column");
+            }
+        }
+        return ignoredColumns;
     }
 
-    private static TableLayout findLayout(byte[] sample, boolean hasTagParameter) throws InvalidImportException {
+    private static TableLayout findLayout(byte[] sample, boolean hasTagParameter, TableUsage usage)
+            throws InvalidImportException {
         String text = new String(sample, UTF_8).replaceFirst("^" + TableBlockParser.BYTE_ORDER_MARK + "+", "");
-        TableLayout layout = TableLayout.findLayout(text, hasTagParameter);
+        TableLayout layout = TableLayout.findLayout(text, hasTagParameter, usage);
         // The space forms a line of its own only after a line end.
         if (sample.length == SAMPLE_BYTES && (text + " ").lines().count() == layout.headerLineCount()) {
             throw new InvalidImportException(

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * The separator and columns of a table, found from its header.
  *
  * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
- * @param columnKinds what each column would be if it is ignored, up to the last one that has a name
+ * @param columnNames as the header spells them, up to the last column that has a name
+ * @param hasQuotedHeader whether the header shows that the writer of the table quotes fields
  * @param isSingleLine whether the input is one line of comma-separated IDs
  */
 record TableLayout(
         char separator,
         int headerLineCount,
-        List<IgnoredColumn> columnKinds,
+        List<String> columnNames,
+        boolean hasQuotedHeader,
         int userIdColumn,
         int tagColumn,
         int opColumn,
@@ -43,15 +45,17 @@ record TableLayout(
      *
      * @param hasTagParameter whether the request names the tag, which makes the header optional
      */
-    static TableLayout findLayout(String sample, boolean hasTagParameter) throws InvalidImportException {
+    static TableLayout findLayout(String sample, boolean hasTagParameter, TableUsage usage)
+            throws InvalidImportException {
         List<String> lines = sample.lines().limit(MAX_HEADER_LINE).toList();
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index);
             if (line.indexOf('\0') >= 0) {
                 throw new InvalidImportException(
                         index + 1,
-                        "the input contains NUL bytes, so it is UTF-16 or a binary file such as a workbook;"
-                                + " save it as CSV in UTF-8");
+                        "the input contains NUL bytes, so it is UTF-16 or binary. Save a workbook or other table as CSV in"
+                                + " UTF-8. A Roaring bitmap needs the format roaring32 or roaring64; copy a Java"
+                                + " Roaring64Bitmap into a Roaring64NavigableMap, and serialize that");
             }
             // Rows are never skipped as if they were a title.
             if (STARTS_WITH_NUMBER.matcher(line).find()) {
@@ -65,15 +69,16 @@ record TableLayout(
             }
         }
         if (hasTagParameter) {
-            if (GROUPED_DIGITS.matcher(sample).matches()) {
+            if (usage == TableUsage.CSV_IMPORT && GROUPED_DIGITS.matcher(sample).matches()) {
                 throw new InvalidImportException(
                         1,
                         TagNames.describe(sample.strip())
-                                + " could be several IDs or one with thousands separators; write one ID per line, in plain digits");
+                                + " could be several IDs or one with thousands separators; write one ID per line, in"
+                                + " plain digits, or set the format to ids if the commas separate IDs");
             }
             boolean isSingleLine =
                     sample.contains(",") && sample.stripTrailing().lines().count() == 1;
-            return new TableLayout(',', 0, List.of(IgnoredColumn.OTHER), 0, ABSENT, ABSENT, isSingleLine);
+            return new TableLayout(',', 0, List.of("user_id"), false, 0, ABSENT, ABSENT, isSingleLine);
         }
         throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
                 + lines.stream()
@@ -81,6 +86,24 @@ record TableLayout(
                         .findFirst()
                         .map(line -> "the input starts with " + TagNames.describe(line))
                         .orElse("the input is empty"));
+    }
+
+    boolean isIgnored(int column) {
+        return column != userIdColumn && column != tagColumn && column != opColumn;
+    }
+
+    /** A column without a name, such as the index that pandas writes, is named by its number. */
+    List<String> listIgnoredColumns() {
+        return IntStream.range(0, columnNames.size())
+                .filter(this::isIgnored)
+                .mapToObj(column ->
+                        columnNames.get(column).isEmpty() ? "column " + (column + 1) : columnNames.get(column))
+                .toList();
+    }
+
+    /** Returns {@code name} in lower case and without punctuation. */
+    private static String normalizeColumnName(String name) {
+        return NAME_PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
     /** Names a row for the user; in a single line, the reader's rows are its values. */
@@ -103,15 +126,14 @@ record TableLayout(
 
     private static @Nullable TableLayout parseHeader(
             String line, char separator, int lineNumber, boolean hasTagParameter) throws InvalidImportException {
-        List<String> names = new ArrayList<>();
+        List<String> fields;
         try {
-            for (String field :
-                    createReaderBuilder(separator).ofSingleCsvRecord(line).getFields()) {
-                names.add(NAME_PUNCTUATION.matcher(field).replaceAll("").toLowerCase(Locale.ROOT));
-            }
+            fields = createReaderBuilder(separator).ofSingleCsvRecord(line).getFields();
         } catch (CsvParseException e) {
             return null;
         }
+        List<String> names = new ArrayList<>(fields);
+        names.replaceAll(TableLayout::normalizeColumnName);
         while (!names.isEmpty() && names.getLast().isEmpty()) {
             names.removeLast();
         }
@@ -132,9 +154,11 @@ record TableLayout(
                                     + " has no tag column; add one, or name the tag in the request");
         }
         int opColumn = findColumn(names, lineNumber, "op", "operation");
-        List<IgnoredColumn> kinds =
-                names.stream().map(IgnoredColumn::classifyName).toList();
-        return new TableLayout(separator, lineNumber, kinds, userIdColumn, tagColumn, opColumn, false);
+        List<String> columnNames =
+                fields.stream().limit(names.size()).map(String::strip).toList();
+        boolean hasQuotedHeader = line.contains('"' + fields.get(userIdColumn) + '"');
+        return new TableLayout(
+                separator, lineNumber, columnNames, hasQuotedHeader, userIdColumn, tagColumn, opColumn, false);
     }
 
     private static int findColumn(List<String> names, int lineNumber, String... spellings)

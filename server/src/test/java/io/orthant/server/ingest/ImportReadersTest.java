@@ -12,6 +12,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.BundleWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 class ImportReadersTest {
     private static final Map<String, Set<Long>> CLEAN_RESULT =
@@ -97,6 +100,22 @@ class ImportReadersTest {
                 Arguments.of("user_id,action\n1,+\n2,-\n", "a", "line 3: field 2 is \"-\""),
                 Arguments.of("user_id,is_deleted\n1,FALSE\n2,TRUE\n", "a", "line 3: field 2 is \"TRUE\""),
                 Arguments.of("user_id,removed_at\n1,\n2,2027-01-05\n", "a", "line 3: field 2 is \"2027-01-05\""),
+                Arguments.of("user_id,tag,_fivetran_deleted\n1,a,true\n", null, "line 2: field 3 is \"true\""),
+                Arguments.of("user_id,_ab_cdc_deleted_at\n1,\n2,2027-01-05\n", "a", "line 3: field 2"),
+                Arguments.of("user_id,rowIsDeleted\n1,0\n2,1\n", "a", "line 3: field 2"),
+                Arguments.of("user_id,_fivetran_active\n1,t\n2,f\n", "a", "line 3: field 2"),
+                Arguments.of("user_id,header__change_oper\n1,I\n2,D\n", "a", "line 3: field 2"),
+                Arguments.of("user_id,tag\n2,\\N\n", null, "line 2: tag \"\\N\" stands for a missing value"),
+                Arguments.of("user_id\ttag\n2\tNULL\n", null, "missing value"),
+                Arguments.of("user_id;tag\n2;#N/A\n", null, "missing value"),
+                Arguments.of("user_id\ttag\n2\ta\\\\b\n", null, "two backslashes"),
+                Arguments.of(
+                        "user_id\ttag\tnote\n1\ta\t\"Best of\n2\ta\tx\n3\ta\ttv 55\"\n",
+                        null,
+                        "line 2: a pair of quotes"),
+                Arguments.of("note|user_id\n\"Best of|1\ntv 55\"|2\n", "a", "line 2: a pair of quotes"),
+                Arguments.of("user_id,x,y\n1,\"Best of,\n2,,55\"\n", "a", "line 2: a pair of quotes"),
+                Arguments.of("user_id\tx\ty\ttag\tz\n1\t\"Best of\t55\"\ta\tb\n", null, "other fields"),
                 // The sample of 32 KiB ends inside the name of the op column.
                 Arguments.of(
                         "user_id,tag," + "x".repeat((32 << 10) - 14) + ",op\n1,a,,remove\n",
@@ -125,16 +144,71 @@ class ImportReadersTest {
                 .hasMessageContaining(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"{\\\"k\\\":1}\"",
+                "\"tv 55\\\"\"",
+                "\"x\\\",y\"",
+                "\"\\\"a\\\" C:\\\\\"",
+                "\"C:\\\"",
+                "\"{\"\"k\"\":\"\"\\\"\"\"\"}\"",
+                "\"Flat 2\n12, High Street\nLondon\"",
+                "\\N"
+            })
+    void readsIgnoredFieldsWithDoubledOrEscapedQuotes(String note) throws IOException {
+        byte[] bytes = ("user_id,note,tag,other\n1,,a,\n2," + note + ",a,\n3,,a,\n4," + note + ",a,\n").getBytes(UTF_8);
+        for (int blockBytes = 1; blockBytes <= bytes.length; blockBytes++) {
+            assertThat(readTable(bytes, null, blockBytes)).isEqualTo(Map.of("a", Set.of(1L, 2L, 3L, 4L)));
+        }
+    }
+
+    @Test
+    void quotesResolveAnAmbiguity() throws IOException {
+        String text = "\"user_id\",tag,note\n1,\"NULL\",\"x\n2,a,y\"\n3,\"55\\\" tv\",\n4,a\\\\b,\n";
+        assertThat(readTable(text.getBytes(UTF_8), null))
+                .isEqualTo(Map.of("NULL", Set.of(1L), "55\" tv", Set.of(3L), "a\\\\b", Set.of(4L)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 256})
+    void readsTheDefaultSerializationOfRoaring64NavigableMap(int bucketCount) throws IOException {
+        long[] userIds =
+                LongStream.range(0, bucketCount).map(key -> key << 32 | 7).toArray();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Roaring64NavigableMap.bitmapOf(userIds).serialize(new DataOutputStream(bytes));
+        ByteArrayOutputStream bundle = new ByteArrayOutputStream();
+        BundleWriter writer = new BundleWriter(bundle);
+        writer.writeRoaring64("a", bytes.toByteArray());
+        writer.finish();
+        Map<String, Set<Long>> tags = new HashMap<>();
+
+        new RoaringImportReader(openContent(bytes.toByteArray()), batch -> applyBatch(batch, tags))
+                .readBitmap("a", true);
+
+        assertThat(tags.get("a"))
+                .containsExactlyInAnyOrderElementsOf(
+                        Arrays.stream(userIds).boxed().toList());
+        assertThat(readBundle(bundle.toByteArray())).isEqualTo(tags);
+    }
+
     @Test
     void readsUserIdsFromATable() throws IOException {
         List<Long> userIds = new ArrayList<>();
         TableImportReader.readUserIds(
-                openContent("Erasure\nUser ID;Year\n\"7\";2027\n9.0;2027\n".getBytes(UTF_8)), userIds::add);
+                openContent("Erasure\nUser ID;request_type\n\"7\";delete\n9.0;Deletion\n".getBytes(UTF_8)),
+                userIds::add);
         assertThat(userIds).containsExactly(7L, 9L);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"17,2027\n", "user_id,op\n1,remove\n", "user_id,tag\n1,a\n"})
+    @ValueSource(
+            strings = {
+                "17,2027\n",
+                "user_id,op\n1,remove\n",
+                "user_id,tag\n1,a\n",
+                "user_id,request_type\n1,delete\n2,access\n"
+            })
     void refusesUserIdsFromAnAmbiguousTable(String text) {
         assertThatThrownBy(() -> TableImportReader.readUserIds(openContent(text.getBytes(UTF_8)), _ -> {}))
                 .isInstanceOf(InvalidImportException.class);
@@ -174,7 +248,8 @@ class ImportReadersTest {
     void resultDoesNotDependOnTheBlockBounds(@ForAll long seed) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         List<String> lineEnds = List.of("\n", "\r\n", "\r", "\n\n");
-        List<String> notes = List.of("", "é", "5\" disk", "\"a\n1,b,add,\r\nc\"", " \"\"\"\r\"\"\" ", "\"\n\n\"");
+        List<String> notes =
+                List.of("", "é", "5\" disk", "\"5\\\" disk\"", "\"a\n1,b,add,\r\nc\"", " \"\"\"\r\"\"\" ", "\"\n\n\"");
         StringBuilder text = new StringBuilder("Title\r\nuser_id,tag,op,note\n");
         for (int row = random.nextInt(20); row > 0; row--) {
             text.append(random.nextInt(5))
@@ -207,7 +282,8 @@ class ImportReadersTest {
         int rowCount = 300_000;
         byte[] bytes = "user_id\n".concat("7\n".repeat(rowCount)).getBytes(UTF_8);
         List<ImportBatch> batches = new ArrayList<>();
-        new TableImportReader(openContent(bytes), "a", Runnable::run, 400_000, batches::add).readRows();
+        new TableImportReader(openContent(bytes), "a", TableUsage.CSV_IMPORT, Runnable::run, 400_000, batches::add)
+                .readRows();
 
         assertThat(batches).extracting(ImportBatch::submittedCount).containsExactly(131_072L, 68_928L, 100_000L);
         assertThat(batches)
@@ -302,6 +378,7 @@ class ImportReadersTest {
         new TableImportReader(
                         openContent(bytes),
                         tag,
+                        TableUsage.CSV_IMPORT,
                         ForkJoinPool.commonPool(),
                         blockBytes,
                         batch -> applyBatch(batch, tags))

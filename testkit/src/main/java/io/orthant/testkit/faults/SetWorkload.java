@@ -5,6 +5,7 @@ import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.client.api.UpdateResponse;
@@ -78,7 +79,8 @@ final class SetWorkload {
                 sendWrite(
                         "import",
                         remove,
-                        client -> client.importData(ImportFormat.ROARING64, tag, true, EMPTY_ROARING64));
+                        client -> client.importData(
+                                new ImportParameters(ImportFormat.ROARING64, tag, true, true), EMPTY_ROARING64));
             case 3 -> sendWrite("delete", new Write(userIds, false, SETS), client -> client.deleteUsers(userIds));
             default -> {}
         }

@@ -10,6 +10,7 @@ import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.cli.cluster.LocalNode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.Waits;
@@ -158,7 +159,11 @@ class ImportTest {
             assertThatThrownBy(() -> client.importData(ImportFormat.IDS, "parity", true, blank))
                     .hasMessageContaining("the input is empty");
         }
-        client.importData(ImportFormat.ROARING32, "parity", true, serializeBitmap(new RoaringBitmap()));
+        byte[] emptyBitmap = serializeBitmap(new RoaringBitmap());
+        assertThatThrownBy(() -> client.importData(ImportFormat.ROARING32, "parity", true, emptyBitmap))
+                .hasMessageContaining("allow_empty=true");
+        assertThat(client.count("parity")).isEqualTo(2);
+        client.importData(new ImportParameters(ImportFormat.ROARING32, "parity", true, true), emptyBitmap);
         assertThat(client.count("parity")).isZero();
     }
 

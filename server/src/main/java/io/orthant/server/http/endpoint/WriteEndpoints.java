@@ -61,6 +61,7 @@ public final class WriteEndpoints {
                                 Fields.IMPORT_FORMAT,
                                 Fields.TAG,
                                 Fields.IMPORT_MODE,
+                                Fields.ALLOW_EMPTY,
                                 Fields.PRODUCER_ID,
                                 Fields.SEQUENCE),
                         Execution.AUDITED,
@@ -129,9 +130,9 @@ public final class WriteEndpoints {
                 parameters.require(Fields.IMPORT_FORMAT),
                 parameters.find(Fields.TAG),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
+                parameters.getOrDefault(Fields.ALLOW_EMPTY, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
                 request::isDisconnected);
-        return CompletableFuture.completedFuture(
-                new UpdateResponse(importer.importStream(request.getBodyStream(), options)));
+        return CompletableFuture.completedFuture(importer.importStream(request.getBodyStream(), options));
     }
 }

@@ -43,6 +43,7 @@ public final class Fields {
     public static final Field<Long> SEQUENCE = new Field<>("sequence", false, JsonValues::readId);
     public static final Field<ImportFormat> IMPORT_FORMAT = Field.ofEnum("format", ImportFormat.class);
     public static final Field<ImportMode> IMPORT_MODE = Field.ofEnum("mode", ImportMode.class);
+    public static final Field<Boolean> ALLOW_EMPTY = Field.ofBoolean("allow_empty");
 
     public static final Field<Long> AT_ID = new Field<>("at_id", false, JsonValues::readId);
     public static final Field<Long> RANGE_ID = new Field<>("range_id", false, JsonValues::readId);

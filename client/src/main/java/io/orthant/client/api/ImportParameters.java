@@ -1,0 +1,13 @@
+package io.orthant.client.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the body of an import is read and applied.
+ *
+ * @param tag the target of a Roaring bitmap or an ID list; otherwise null
+ * @param replace whether the body replaces the tag's members instead of adding to them
+ * @param allowEmpty whether a replace may empty the tag; otherwise a body that adds no user is refused
+ */
+public record ImportParameters(
+        ImportFormat format, @Nullable String tag, boolean replace, boolean allowEmpty) {}

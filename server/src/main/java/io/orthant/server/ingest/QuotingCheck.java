@@ -1,0 +1,94 @@
+package io.orthant.server.ingest;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds rows that are valid CSV but mean something else in another dialect. The text formats of PostgreSQL and MySQL have no
+ * quoting, so two quotes in their data would enclose other fields and rows. Spark escapes a quote with a backslash.
+ */
+final class QuotingCheck {
+    private static final Pattern USER_ID = Pattern.compile("\\h*[0-9]+(\\.0)?\\h*");
+
+    private final TableLayout layout;
+    private final int lastUsedColumn;
+    private boolean hasBackslashBeforeClosingQuote;
+    private boolean hasEscapedQuote;
+    private boolean enclosesRows;
+
+    /** The separators inside quoted fields that are ignored and precede a used column. */
+    private int enclosedSeparatorCount;
+
+    QuotingCheck(TableLayout layout) {
+        this.layout = layout;
+        lastUsedColumn = Math.max(layout.userIdColumn(), Math.max(layout.tagColumn(), layout.opColumn()));
+    }
+
+    void beginRow() {
+        hasBackslashBeforeClosingQuote = false;
+        hasEscapedQuote = false;
+        enclosesRows = false;
+        enclosedSeparatorCount = 0;
+    }
+
+    void addField(int column, char[] buffer, int start, int end, boolean isQuoted) {
+        if (!isQuoted) {
+            hasEscapedQuote |= hasBackslashBeforeClosingQuote && new String(buffer, start, end - start).contains("\"");
+            return;
+        }
+        hasBackslashBeforeClosingQuote |= end > start && buffer[end - 1] == '\\';
+        if (layout.hasQuotedHeader()) {
+            return;
+        }
+        int separatorCount = 0;
+        boolean hasLineEnd = false;
+        for (int index = start; index < end; index++) {
+            separatorCount += buffer[index] == layout.separator() ? 1 : 0;
+            hasLineEnd |= buffer[index] == '\n' || buffer[index] == '\r';
+        }
+        if (hasLineEnd && separatorCount > 0) {
+            enclosesRows |= isSequenceOfRows(new String(buffer, start, end - start), column);
+        } else if (column < lastUsedColumn && layout.isIgnored(column)) {
+            enclosedSeparatorCount += separatorCount;
+        }
+    }
+
+    /** Returns why the row that ended after {@code fieldCount} fields is ambiguous, or null if it is not. */
+    @Nullable
+    String findAmbiguity(int fieldCount) {
+        if (hasEscapedQuote) {
+            return "malformed quoting: a quote after a backslash could end its field or belong to it";
+        }
+        boolean enclosesFields = enclosedSeparatorCount > 0
+                && fieldCount + enclosedSeparatorCount == layout.columnNames().size();
+        return enclosesRows || enclosesFields
+                ? "a pair of quotes encloses what looks like other " + (enclosesRows ? "rows" : "fields")
+                        + ", as in a text export that has no quoting; export the table as CSV. If it is CSV, quote the"
+                        + " names in its header"
+                : null;
+    }
+
+    /** Returns whether each line of a quoted field would be part of a valid row if the quotes were ordinary characters. */
+    private boolean isSequenceOfRows(String field, int column) {
+        List<String> lines =
+                ('"' + field + '"').lines().filter(line -> !line.isBlank()).toList();
+        for (int index = 0; index < lines.size(); index++) {
+            String[] values = lines.get(index).split("\\" + layout.separator(), -1);
+            int firstColumn = index == 0 ? column : 0;
+            int fieldCount = firstColumn + values.length;
+            int userIdIndex = layout.userIdColumn() - firstColumn;
+            // The last line continues after the closing quote.
+            boolean isTooShort = fieldCount <= lastUsedColumn && index + 1 < lines.size();
+            boolean hasInvalidUserId = userIdIndex >= 0
+                    && userIdIndex < values.length
+                    && !USER_ID.matcher(values[userIdIndex]).matches();
+            if (isTooShort
+                    || hasInvalidUserId
+                    || fieldCount > layout.columnNames().size()) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

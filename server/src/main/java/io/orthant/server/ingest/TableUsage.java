@@ -1,0 +1,11 @@
+package io.orthant.server.ingest;
+
+/** What a table is read for, which decides what in it is ambiguous. */
+enum TableUsage {
+    /** {@code format=csv}: a lone line such as {@code 1,234} could be one ID with thousands separators. */
+    CSV_IMPORT,
+    /** {@code format=ids}: the caller has stated that commas separate IDs. */
+    ID_IMPORT,
+    /** A list of users to delete, whose rows may say so. */
+    USER_DELETION
+}
