@@ -29,7 +29,7 @@ final class OffsetCommitter {
     private static final long IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private record Commit(
-            List<PartitionWriter> waitingWriters,
+            Map<PartitionWriter, List<Long>> requestLastOffsets,
             CompletableFuture<Boolean> success,
             KafkaFuture<Map<String, TopicDescription>> descriptions) {}
 
@@ -63,14 +63,14 @@ final class OffsetCommitter {
             finishCommit(pendingCommit);
             pendingCommit = null;
         }
-        List<PartitionWriter> waitingWriters = writers.values().stream()
-                .filter(PartitionWriter::hasUnsentRequest)
-                .toList();
-        long periodNanos = waitingWriters.isEmpty() || hasFailed ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS;
+        boolean isBusy = !hasFailed && writers.values().stream().anyMatch(PartitionWriter::hasUncommittedRequest);
+        long periodNanos = isBusy ? BUSY_PERIOD_NANOS : IDLE_PERIOD_NANOS;
         if (System.nanoTime() - lastStartNanos >= periodNanos) {
             lastStartNanos = System.nanoTime();
             CompletableFuture<Boolean> success = new CompletableFuture<>();
-            pendingCommit = new Commit(waitingWriters, success, topics.describeTopics());
+            Map<PartitionWriter, List<Long>> requestLastOffsets = new HashMap<>();
+            writers.values().forEach(writer -> requestLastOffsets.put(writer, writer.listRequestLastOffsets()));
+            pendingCommit = new Commit(requestLastOffsets, success, topics.describeTopics());
             consumer.commitAsync(collectOffsets(writers.keySet()), (_, failure) -> {
                 if (failure != null) {
                     logFailure(failure);
@@ -98,7 +98,7 @@ final class OffsetCommitter {
         }
         hasFailed = !hasDescriptions || !commit.success().join();
         if (!hasFailed) {
-            commit.waitingWriters().stream().filter(writers::containsValue).forEach(PartitionWriter::startRequest);
+            commit.requestLastOffsets().forEach(PartitionWriter::setCommittedLastOffsets);
         }
     }
 

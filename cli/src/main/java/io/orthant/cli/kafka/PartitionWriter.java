@@ -33,6 +33,9 @@ final class PartitionWriter {
     /** Reached only when catching up; at about 30 ms per request, one partition then exceeds 500,000 updates/s. */
     private static final int MAX_REQUEST_PAIRS = 20_000;
 
+    /** When catching up, later requests are prepared while one is in flight, so that their commit adds no delay. */
+    private static final int MAX_PREPARED_REQUEST_COUNT = 3;
+
     /** The client has already retried for its whole timeout; this only prevents a spin. */
     private static final long RETRY_PAUSE_MILLIS = 500;
 
@@ -51,18 +54,19 @@ final class PartitionWriter {
         }
     }
 
+    private record Request(List<Update> updates, int weight, long lastOffset, OffsetAndMetadata nextPosition) {}
+
     private final String partitionName;
     private final String producerId;
     private final KafkaIngest.UpdateSender sender;
     private final Deque<Entry> backlog = new ArrayDeque<>();
     private long backlogWeight;
-    private List<Update> requestUpdates = List.of();
-    private long requestLastOffset;
+
+    /** Prepared and unacknowledged; only the first can be in flight. */
+    private final Deque<Request> requests = new ArrayDeque<>();
+
     private @Nullable CompletableFuture<Long> response;
-
-    /** Null if there is no request. */
-    private @Nullable OffsetAndMetadata requestNextPosition;
-
+    private List<Long> committedLastOffsets = List.of();
     private OffsetAndMetadata acknowledgedPosition;
 
     /** The bounds of the unacknowledged requests of this and earlier consumers. */
@@ -99,13 +103,14 @@ final class PartitionWriter {
         }
     }
 
-    /** Returns about the number of pairs that wait for the next request. */
+    /** Returns about the number of pairs that wait behind the first request. */
     long getBacklogWeight() {
-        return backlogWeight;
+        return backlogWeight
+                + requests.stream().skip(1).mapToInt(Request::weight).sum();
     }
 
     boolean isIdle() {
-        return requestNextPosition == null && backlog.isEmpty();
+        return requests.isEmpty() && backlog.isEmpty();
     }
 
     OffsetAndMetadata getAcknowledgedPosition() {
@@ -116,17 +121,17 @@ final class PartitionWriter {
         return List.copyOf(requestLastOffsets);
     }
 
-    boolean hasUnsentRequest() {
-        return requestNextPosition != null && response == null;
+    boolean hasUncommittedRequest() {
+        return requests.stream().anyMatch(request -> !committedLastOffsets.contains(request.lastOffset()));
     }
 
-    /** Sends the prepared request, whose last offset must have been committed. */
-    void startRequest() {
-        response = requestUpdates.isEmpty() ? CompletableFuture.completedFuture(0L) : sendRequest();
+    /** Allows the requests that end at these offsets to be sent. */
+    void setCommittedLastOffsets(List<Long> offsets) {
+        committedLastOffsets = offsets;
     }
 
     /**
-     * Handles a finished request and prepares the next, without blocking. Returns the number of newly acknowledged pairs.
+     * Handles a finished request and starts the next, without blocking. Returns the number of newly acknowledged pairs.
      *
      * @throws OrthantException if a retry cannot help
      */
@@ -141,43 +146,47 @@ final class PartitionWriter {
                         .thenCompose(_ -> sendRequest());
                 return 0;
             }
-            acknowledgedPosition = Objects.requireNonNull(requestNextPosition);
+            acknowledgedPosition = requests.removeFirst().nextPosition();
             requestLastOffsets.headSet(acknowledgedPosition.offset()).clear();
-            requestNextPosition = null;
             response = null;
         }
-        if (requestNextPosition == null && !backlog.isEmpty()) {
-            takeRequest();
+        while (requests.isEmpty()
+                ? !backlog.isEmpty()
+                : backlogWeight >= MAX_REQUEST_PAIRS && requests.size() < MAX_PREPARED_REQUEST_COUNT) {
+            prepareRequest();
+        }
+        Request next = requests.peekFirst();
+        if (response == null && next != null && committedLastOffsets.contains(next.lastOffset())) {
+            response = next.updates().isEmpty() ? CompletableFuture.completedFuture(0L) : sendRequest();
         }
         return pairCount;
     }
 
     /** Encodes on another thread, because it costs about as much as the decoding that limits the consumer's. */
     private CompletableFuture<Long> sendRequest() {
-        List<Update> updates = requestUpdates;
-        long sequence = requestLastOffset;
-        return CompletableFuture.completedFuture(updates)
-                .thenComposeAsync(_ -> sender.sendUpdates(updates, producerId, sequence));
+        Request request = requests.getFirst();
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(_ -> sender.sendUpdates(request.updates(), producerId, request.lastOffset()));
     }
 
-    private void takeRequest() {
-        requestUpdates = new ArrayList<>();
+    private void prepareRequest() {
+        List<Update> updates = new ArrayList<>();
         int weight = 0;
         long maxOffset = Objects.requireNonNullElse(
                 requestLastOffsets.ceiling(backlog.getFirst().offset()), Long.MAX_VALUE);
+        Entry entry;
         do {
-            Entry entry = backlog.removeFirst();
+            entry = backlog.removeFirst();
             weight += entry.getWeight();
-            requestLastOffset = entry.offset();
-            requestNextPosition = entry.nextPosition();
             if (entry.update() != null) {
-                requestUpdates.add(entry.update());
+                updates.add(entry.update());
             }
         } while (!backlog.isEmpty()
                 && backlog.getFirst().offset() <= maxOffset
                 && weight + backlog.getFirst().getWeight() <= MAX_REQUEST_PAIRS);
         backlogWeight -= weight;
-        requestLastOffsets.add(requestLastOffset);
+        requests.add(new Request(updates, weight, entry.offset(), entry.nextPosition()));
+        requestLastOffsets.add(entry.offset());
     }
 
     /** Returns true for a conflict and false for an error that is worth a retry, and throws any other. */
@@ -188,7 +197,7 @@ final class PartitionWriter {
                         "{}: this group has already applied records beyond offset {}, so they are not applied again."
                                 + " That is normal after a crash or rebalance; to apply them again, use a new --group",
                         partitionName,
-                        requestLastOffset);
+                        requests.getFirst().lastOffset());
             }
             hasReportedReplay = true;
             return true;
@@ -196,7 +205,11 @@ final class PartitionWriter {
         if (!failure.getCode().isRetryable()) {
             throw failure;
         }
-        LOGGER.warn("{}: retrying through offset {} after {}", partitionName, requestLastOffset, failure.getMessage());
+        LOGGER.warn(
+                "{}: retrying through offset {} after {}",
+                partitionName,
+                requests.getFirst().lastOffset(),
+                failure.getMessage());
         return false;
     }
 }
