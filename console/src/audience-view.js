@@ -1,7 +1,7 @@
 // The analyst's view: an expression, its live count, and the charts that follow from it.
 
 import { connectExportButton, connectLinkButton, connectSaveButton } from "./actions.js";
-import { ApiError, postJson } from "./api.js";
+import { ApiError, isExpressionError, postJson } from "./api.js";
 import { listTagGroups, loadBreakdown } from "./breakdown.js";
 import { createElement, describeError, getElement, setVariables } from "./dom.js";
 import { Editor } from "./editor.js";
@@ -29,18 +29,22 @@ export class AudienceView {
   #tags = new TagBrowser((tag) => this.#editor.insertTag(tag));
   #breakdown = new Panel("breakdown");
   #overlap = new Panel("overlap");
-  #countTask = new LatestTask();
+  #groups = new Panel("breakdown-groups");
+  #countTask = new LatestTask(() => this.#showStall());
   #count = getElement("count", HTMLOutputElement);
   #prefix = getElement("breakdown-prefix", HTMLInputElement);
   /** @type {string[]} */
   #roles = [];
   /** The expression of the count on display. @type {string | null} */
   #countedExpression = null;
+  /** The audience's count and the total of the last refresh. A change shows that the charts are outdated. */
+  #lastCounts = { count: 0, total: 0 };
+  #isInOutage = false;
 
   constructor() {
     connectSaveButton(
       () => this.#getExpression(),
-      () => this.#refreshTags(),
+      () => this.#handleSave(),
     );
     connectExportButton(() => this.#getExpression());
     connectLinkButton();
@@ -68,6 +72,16 @@ export class AudienceView {
 
   hide() {
     this.#countTask.cancel();
+    for (const panel of [this.#breakdown, this.#overlap, this.#groups, this.#tags]) {
+      panel.suspend();
+    }
+  }
+
+  #handleSave() {
+    this.#count.ariaBusy = "true";
+    this.#scheduleCount(0);
+    this.#loadCharts(0);
+    this.#refreshTags();
   }
 
   #getExpression() {
@@ -79,8 +93,8 @@ export class AudienceView {
     updateLinkState({ expression: this.#editor.text });
     this.#setCountedExpression(null);
     this.#count.ariaBusy = "true";
-    this.#breakdown.markOutdated();
-    this.#overlap.markOutdated();
+    this.#breakdown.suspend();
+    this.#overlap.suspend();
     this.#scheduleCount(delayMillis);
   }
 
@@ -88,10 +102,6 @@ export class AudienceView {
   #scheduleCount(delayMillis) {
     const expression = this.#getExpression();
     const updateCount = async (/** @type {AbortSignal} */ signal) => {
-      if (document.hidden && this.#countedExpression !== null) {
-        this.#scheduleCount(REFRESH_MILLIS);
-        return;
-      }
       const start = performance.now();
       const [{ count }, { count: total }] = await Promise.all([
         postJson("count", { expression }, signal),
@@ -103,12 +113,25 @@ export class AudienceView {
       this.#showMessage(HINT, null, false);
       if (this.#countedExpression === null) {
         this.#setCountedExpression(expression);
-        this.#loadBreakdown(delayMillis && CHART_DELAY_MILLIS);
-        this.#loadOverlap(delayMillis && CHART_DELAY_MILLIS);
+        this.#loadCharts(delayMillis && CHART_DELAY_MILLIS);
+      } else if (count !== this.#lastCounts.count || total !== this.#lastCounts.total) {
+        this.#invalidateCharts();
+      }
+      this.#lastCounts = { count, total };
+      if (this.#isInOutage) {
+        this.#isInOutage = false;
+        this.#refreshTags();
       }
       this.#scheduleCount(REFRESH_MILLIS);
     };
     this.#countTask.schedule(delayMillis, updateCount, (error) => this.#showFailure(expression, error));
+  }
+
+  #showStall() {
+    this.#count.ariaBusy = "true";
+    setText(getElement("count-title", HTMLElement), "Last known count");
+    this.#showMessage("The node has not answered yet. The figures on this page may be out of date.", null, true);
+    this.#invalidateCharts();
   }
 
   /**
@@ -118,15 +141,14 @@ export class AudienceView {
   #showFailure(expression, error) {
     this.#setCountedExpression(null);
     this.#showCount("–", 0, "");
-    // The console offers no such option, so the hint about it is left out.
-    this.#showMessage(
-      describeError(error).replace(/; allow_unknown_tags .*$/, ""),
-      findErrorIndex(expression, error),
-      true,
-    );
-    this.#breakdown.markOutdated();
-    this.#overlap.markOutdated();
-    if (!(error instanceof ApiError && ["invalid_expression", "unauthenticated"].includes(error.code ?? ""))) {
+    this.#showMessage(describeError(error), findErrorIndex(expression, error), true);
+    this.#breakdown.suspend();
+    this.#overlap.suspend();
+    if (!isExpressionError(error) && !this.#isInOutage) {
+      this.#isInOutage = true;
+      this.#refreshTags();
+    }
+    if (!(error instanceof ApiError && error.code === "invalid_expression")) {
       this.#scheduleCount(REFRESH_MILLIS);
     }
   }
@@ -137,6 +159,7 @@ export class AudienceView {
    * @param {string} detail
    */
   #showCount(text, share, detail) {
+    setText(getElement("count-title", HTMLElement), "Exact count");
     setText(this.#count, text);
     this.#count.ariaBusy = "false";
     setVariables(getElement("count-share", HTMLElement), { share });
@@ -171,20 +194,20 @@ export class AudienceView {
 
   #refreshTags() {
     this.#tags.refresh();
-    // The tag list reports a failure of the same call.
-    listTagGroups()
-      .catch(() => [])
-      .then((groups) => {
-        const chips = ["", ...groups].map((prefix) =>
-          createElement("button", { value: prefix, onclick: () => this.#setPrefix(prefix, 0) }, prefix || "All tags"),
-        );
-        getElement("breakdown-groups", HTMLElement).replaceChildren(...(groups.length > 0 ? chips : []));
-        this.#markSelectedGroup();
-      });
+    this.#groups.load(0, async (signal) => {
+      const groups = await listTagGroups(signal);
+      const chips = ["", ...groups].map((prefix) =>
+        createElement("button", { value: prefix, onclick: () => this.#setPrefix(prefix, 0) }, prefix || "All tags"),
+      );
+      const list = createElement("div", { className: "chips" }, ...(groups.length > 0 ? chips : []));
+      this.#markSelectedGroup(list);
+      return list;
+    });
   }
 
-  #markSelectedGroup() {
-    for (const chip of getElement("breakdown-groups", HTMLElement).querySelectorAll("button")) {
+  /** @param {HTMLElement} list */
+  #markSelectedGroup(list) {
+    for (const chip of list.querySelectorAll("button")) {
       chip.ariaPressed = String(chip.value === this.#prefix.value);
     }
   }
@@ -196,7 +219,7 @@ export class AudienceView {
   #setPrefix(prefix, delayMillis) {
     this.#prefix.value = prefix;
     updateLinkState({ prefix });
-    this.#markSelectedGroup();
+    this.#markSelectedGroup(getElement("breakdown-groups", HTMLElement));
     this.#loadBreakdown(delayMillis);
   }
 
@@ -212,6 +235,17 @@ export class AudienceView {
     });
     getElement("comparisons", HTMLElement).replaceChildren(...chips);
     this.#loadOverlap(0);
+  }
+
+  #invalidateCharts() {
+    this.#breakdown.invalidate();
+    this.#overlap.invalidate();
+  }
+
+  /** @param {number} delayMillis */
+  #loadCharts(delayMillis) {
+    this.#loadBreakdown(delayMillis);
+    this.#loadOverlap(delayMillis);
   }
 
   /** @param {number} delayMillis */

@@ -35,7 +35,7 @@ export async function loadBreakdown(expression, prefix, selectTag, signal) {
     const bar = createElement("div", { className: "bar" }, createElement("span"), createElement("i"));
     const title = `Narrow the audience to ${tag}`;
     return [
-      createElement("button", { className: "link", title, onclick: () => selectTag(tag) }, tag),
+      createElement("button", { className: "link", value: tag, title, onclick: () => selectTag(tag) }, tag),
       setVariables(bar, { share: computeShare(share, scale), baseline: computeShare(baseline, scale) }),
       formatCount(count),
       formatShare(share),
@@ -53,14 +53,17 @@ function createIndex(index) {
   return createElement("span", { className: `index ${direction}` }, `${formatDecimal(index)}×`);
 }
 
-/** Returns the first prefixes of the form `name:`, skipping over the rest of each group. */
-export async function listTagGroups() {
+/**
+ * Returns the first prefixes of the form `name:`, skipping over the rest of each group.
+ * @param {AbortSignal} signal
+ */
+export async function listTagGroups(signal) {
   /** @type {Set<string>} */
   const groups = new Set();
   /** @type {string | null} */
   let fromTag = "";
   for (let pageCount = 0; fromTag !== null && pageCount < MAX_GROUP_COUNT; pageCount++) {
-    const page = await listTags({ from_tag: fromTag }, GROUP_SCAN_PAGE_SIZE);
+    const page = await listTags({ from_tag: fromTag }, GROUP_SCAN_PAGE_SIZE, signal);
     const prefixes = page.tags.map(({ tag }) => tag.slice(0, tag.indexOf(":") + 1));
     for (const prefix of prefixes.filter(Boolean)) {
       groups.add(prefix);

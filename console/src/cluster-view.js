@@ -2,9 +2,9 @@
 
 import { getJson } from "./api.js";
 import { createElement, createTable, describeError, getElement } from "./dom.js";
-import { formatBytes, formatCount } from "./format.js";
+import { formatCount } from "./format.js";
 import { LatestTask } from "./latest-task.js";
-import { createRangeMap, formatBounds, getReplicaState, METRIC_FORMATS } from "./range-map.js";
+import { createRangeMap, formatBounds, formatMetricSum, getReplicaState, METRIC_FORMATS } from "./range-map.js";
 
 /** @typedef {import("./range-map.js").RangeStatus} RangeStatus */
 /** @typedef {import("./range-map.js").Metric} Metric */
@@ -14,7 +14,7 @@ import { createRangeMap, formatBounds, getReplicaState, METRIC_FORMATS } from ".
 const REFRESH_MILLIS = 2000;
 
 export class ClusterView {
-  #task = new LatestTask();
+  #task = new LatestTask(() => this.#showOutdated("The node has not answered yet."));
   #metric = getElement("load-metric", HTMLSelectElement);
   #message = getElement("cluster-message", HTMLElement);
 
@@ -33,19 +33,23 @@ export class ClusterView {
   /** @param {number} delayMillis */
   #scheduleRefresh(delayMillis) {
     const refresh = async (/** @type {AbortSignal} */ signal) => {
-      if (!document.hidden) {
-        const [{ ranges }, { nodes }] = await Promise.all([
-          getJson("ranges", { ids_as_strings: "true" }, signal),
-          getJson("nodes", {}, signal),
-        ]);
-        this.#render(ranges, nodes);
-      }
+      const [{ ranges }, { nodes }] = await Promise.all([
+        getJson("ranges", { ids_as_strings: "true" }, signal),
+        getJson("nodes", {}, signal),
+      ]);
+      this.#render(ranges, nodes);
       this.#scheduleRefresh(REFRESH_MILLIS);
     };
     this.#task.schedule(delayMillis, refresh, (error) => {
-      this.#message.textContent = `This view is out of date. ${describeError(error)}`;
+      this.#showOutdated(describeError(error));
       this.#scheduleRefresh(REFRESH_MILLIS);
     });
+  }
+
+  /** @param {string} cause */
+  #showOutdated(cause) {
+    this.#message.textContent = `This view is out of date. ${cause}`;
+    this.#message.classList.add("outdated");
   }
 
   /**
@@ -55,7 +59,8 @@ export class ClusterView {
   #render(ranges, nodes) {
     nodes.sort((left, right) => left.node_id.localeCompare(right.node_id, "en", { numeric: true }));
     const nodeIds = nodes.map((node) => node.node_id);
-    this.#message.textContent = "";
+    this.#message.textContent = describeOutage(ranges);
+    this.#message.classList.remove("outdated");
     getElement("cluster-totals", HTMLElement).replaceChildren(...createTotals(ranges, nodes));
     getElement("range-map", HTMLElement).replaceChildren(
       createRangeMap(ranges, nodeIds, /** @type {Metric} */ (this.#metric.value)),
@@ -65,12 +70,12 @@ export class ClusterView {
   }
 }
 
-/**
- * @param {RangeStatus[]} ranges
- * @param {Metric} metric
- */
-function sumMetric(ranges, metric) {
-  return ranges.reduce((sum, range) => sum + range[metric], 0);
+/** @param {RangeStatus[]} ranges */
+function describeOutage(ranges) {
+  const unavailableCount = ranges.filter((range) => range.leader === null).length;
+  return unavailableCount === 0
+    ? ""
+    : `Outage: this node finds no leader for ${unavailableCount} of ${ranges.length} ranges. Requests that need them may fail.`;
 }
 
 /**
@@ -85,9 +90,9 @@ function createTotals(ranges, nodes) {
     ["Nodes up", `${runningCount} of ${nodes.length}`, runningCount < nodes.length],
     ["Ranges in sync", `${healthyCount} of ${ranges.length}`, healthyCount < ranges.length],
     ["Moves", formatCount(ranges.filter((range) => range.learners.length > 0).length)],
-    ["Stored per copy", formatBytes(sumMetric(ranges, "stored_bytes"))],
-    ["Updates", METRIC_FORMATS.updates_per_second(sumMetric(ranges, "updates_per_second"))],
-    ["Query CPU", METRIC_FORMATS.evaluation_cores(sumMetric(ranges, "evaluation_cores"))],
+    ["Stored per copy", formatMetricSum("stored_bytes", ranges)],
+    ["Updates", formatMetricSum("updates_per_second", ranges)],
+    ["Query CPU", formatMetricSum("evaluation_cores", ranges)],
   ];
   return totals.map(([name, value, isDegraded]) =>
     createElement(
@@ -112,7 +117,7 @@ function createNodeTable(ranges, nodes) {
       node.zone ? `${node.http_url} (${node.zone})` : node.http_url,
       formatCount(replicas.length),
       formatCount(replicas.filter((range) => range.leader === node.node_id).length),
-      formatBytes(sumMetric(replicas, "stored_bytes")),
+      formatMetricSum("stored_bytes", replicas),
     ];
   });
   return createTable("data-table", ["Node", "State", "URL", "Replicas", "Leaders", "Stored"], rows);
@@ -130,7 +135,7 @@ function createRangeTable(ranges) {
       range.range_id,
       formatBounds(range),
       createElement("td", {}, ...replicas),
-      ...Object.entries(METRIC_FORMATS).map(([metric, format]) => format(range[/** @type {Metric} */ (metric)])),
+      ...Object.keys(METRIC_FORMATS).map((metric) => formatMetricSum(/** @type {Metric} */ (metric), [range])),
     ];
   });
   return createTable("data-table", ["Range", "User IDs", "Replicas", "Stored", "Updates", "Query CPU"], rows);

@@ -2,7 +2,8 @@
 
 import { CompletionList } from "./completion.js";
 import { createElement, getElement, setVariables } from "./dom.js";
-import { endsWithOperand, quoteTag, splitTokens } from "./syntax.js";
+import { planInsertion } from "./insertion.js";
+import { quoteTag, splitTokens } from "./syntax.js";
 
 export class Editor {
   #input = getElement("expression", HTMLTextAreaElement);
@@ -37,14 +38,10 @@ export class Editor {
     this.#input.focus();
   }
 
-  /**
-   * Inserts a tag at the caret, joined by AND if an operand precedes it.
-   * @param {string} tag
-   */
+  /** @param {string} tag */
   insertTag(tag) {
-    const before = this.text.slice(0, this.#input.selectionStart);
-    const separator = `${/[^\s(]$/.test(before) ? " " : ""}${endsWithOperand(before) ? "AND " : ""}`;
-    this.#replaceText(separator + quoteTag(tag), before.length, this.#input.selectionEnd);
+    const { text, start, end } = planInsertion(this.text, this.#input.selectionStart, this.#input.selectionEnd, tag);
+    this.#replaceText(text, start, end);
   }
 
   /**

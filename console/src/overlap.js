@@ -1,7 +1,7 @@
 // The heat map of pairwise intersections.
 
-import { postJson } from "./api.js";
-import { createElement, createPlaceholder, createTable, setVariables } from "./dom.js";
+import { isExpressionError, postJson } from "./api.js";
+import { createElement, createPlaceholder, createTable, describeError, setVariables } from "./dom.js";
 import { computeShare, formatCompact, formatCount, formatShare } from "./format.js";
 import { listOperands } from "./syntax.js";
 
@@ -21,6 +21,43 @@ export async function loadOverlap(expression, comparisons, signal) {
   if (others.length === 0) {
     return createPlaceholder("Combine several tags, or add an expression to compare with.");
   }
+  try {
+    return await loadTable(expression, others, signal);
+  } catch (error) {
+    if (!isExpressionError(error)) {
+      throw error;
+    }
+  }
+  // One invalid expression fails the whole request, so each is checked alone.
+  const messages = await Promise.all(others.map((other) => checkComparison(other, signal)));
+  const validOthers = others.filter((_, index) => messages[index] === null);
+  const tables = validOthers.length === 0 ? [] : [await loadTable(expression, validOthers, signal)];
+  return createElement("div", {}, ...messages.filter((message) => message !== null), ...tables);
+}
+
+/**
+ * Returns a message if the node refuses `expression`, and otherwise null.
+ * @param {string} expression
+ * @param {AbortSignal} signal
+ */
+async function checkComparison(expression, signal) {
+  try {
+    await postJson("count", { expression }, signal);
+    return null;
+  } catch (error) {
+    if (!isExpressionError(error)) {
+      throw error;
+    }
+    return createElement("p", { className: "message error" }, `Left out ${expression}: ${describeError(error)}`);
+  }
+}
+
+/**
+ * @param {string} expression
+ * @param {string[]} others
+ * @param {AbortSignal} signal
+ */
+async function loadTable(expression, others, signal) {
   /** @type {{ counts: number[][] }} */
   const { counts } = await postJson("overlap", { expressions: [expression, ...others] }, signal);
   const names = ["Audience", ...others];

@@ -12,9 +12,9 @@ import { computeShare, formatBytes, formatCompact, formatCount, formatDecimal } 
  * @property {string | null} leader
  * @property {string[]} in_sync_replicas
  * @property {string[]} learners
- * @property {number} stored_bytes
- * @property {number} updates_per_second
- * @property {number} evaluation_cores
+ * @property {number | null} stored_bytes null without a leader, like the two rates
+ * @property {number | null} updates_per_second
+ * @property {number | null} evaluation_cores
  */
 /** @typedef {keyof typeof METRIC_FORMATS} Metric */
 
@@ -29,6 +29,17 @@ const MAX_WIDTH_FACTOR = 4;
 
 const AXIS_LABEL_COUNT = 8;
 
+/**
+ * @param {Metric} metric
+ * @param {RangeStatus[]} ranges
+ */
+export function formatMetricSum(metric, ranges) {
+  const values = ranges.map((range) => range[metric]);
+  return values.every((value) => value !== null)
+    ? METRIC_FORMATS[metric](values.reduce((sum, value) => sum + value, 0))
+    : "unknown";
+}
+
 /** @param {RangeStatus} range */
 export function formatBounds(range) {
   return `${formatCount(BigInt(range.from_id))} – ${range.to_id === null ? "end" : formatCount(BigInt(range.to_id))}`;
@@ -41,6 +52,9 @@ export function formatBounds(range) {
 export function getReplicaState(range, nodeId) {
   if (range.learners.includes(nodeId)) {
     return "learner";
+  }
+  if (range.leader === null) {
+    return "unavailable";
   }
   if (range.leader === nodeId) {
     return "leader";
@@ -74,16 +88,17 @@ function computeColumns(ranges) {
  */
 export function createRangeMap(ranges, nodeIds, metric) {
   const columns = computeColumns(ranges);
-  const maxLoad = Math.max(0, ...ranges.map((range) => range[metric]));
+  const loads = ranges.map((range) => range[metric]).filter((load) => load !== null);
+  const maxLoad = Math.max(0, ...loads);
   const loadTrack = createElement("div", { className: "track load" });
   const axis = createElement("div", { className: "track axis" });
   const tracks = new Map(nodeIds.map((nodeId) => [nodeId, createElement("div", { className: "track" })]));
   let nextLabelLeft = 0;
   for (const [index, range] of ranges.entries()) {
     const column = columns[index];
-    const title = `Range ${range.range_id}: ${formatBounds(range)}, ${METRIC_FORMATS[metric](range[metric])}`;
+    const title = `Range ${range.range_id}: ${formatBounds(range)}, ${formatMetricSum(metric, [range])}`;
     const bar = createElement("span", { className: range.leader === null ? "unavailable" : "", title });
-    loadTrack.append(setVariables(bar, { ...column, share: computeShare(range[metric], maxLoad) }));
+    loadTrack.append(setVariables(bar, { ...column, share: computeShare(range[metric] ?? 0, maxLoad) }));
     for (const nodeId of [...range.replicas, ...range.learners]) {
       const replica = createElement("span", { className: `replica ${getReplicaState(range, nodeId)}`, title });
       tracks.get(nodeId)?.append(setVariables(replica, column));
@@ -101,7 +116,7 @@ export function createRangeMap(ranges, nodeIds, metric) {
       role: "img",
       ariaLabel: "Ranges and their replicas; the tables below hold the same data",
     },
-    createLabel(METRIC_FORMATS[metric](maxLoad)),
+    createLabel(loads.length === 0 ? "unknown" : METRIC_FORMATS[metric](maxLoad)),
     loadTrack,
     createLabel("User ID"),
     axis,

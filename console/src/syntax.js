@@ -62,10 +62,10 @@ export function listOperands(expression) {
 }
 
 /**
- * Returns whether an operator, as opposed to an operand, may follow `text`.
+ * Returns whether an operator or a comma, as opposed to an operand, may follow `text`.
  * @param {string} text
  */
 export function endsWithOperand(text) {
   const last = splitTokens(text).findLast((token) => token.kind !== "space");
-  return last !== undefined && (last.kind === "tag" || /^(\)|all)$/i.test(last.text));
+  return last !== undefined && (["tag", "pattern", "number"].includes(last.kind) || /^(\)|all)$/i.test(last.text));
 }

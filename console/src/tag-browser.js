@@ -1,9 +1,9 @@
 // The searchable list of tags. It is one tab stop; the arrow keys move inside it.
 
-import { listTags } from "./api.js";
 import { createElement, createPlaceholder, getElement } from "./dom.js";
 import { formatCompact, formatCount } from "./format.js";
 import { Panel } from "./panel.js";
+import { MAX_SCANNED_TAG_COUNT, TagSearch } from "./tag-search.js";
 
 const PAGE_SIZE = 200;
 const DELAY_MILLIS = 100;
@@ -11,12 +11,13 @@ const DELAY_MILLIS = 100;
 export class TagBrowser {
   #search = getElement("tag-search", HTMLInputElement);
   #panel = new Panel("tag-list");
+  #tagSearch = new TagSearch();
   #selectTag;
 
   /** @param {(tag: string) => void} selectTag */
   constructor(selectTag) {
     this.#selectTag = selectTag;
-    this.#search.addEventListener("input", () => this.refresh());
+    this.#search.addEventListener("input", () => this.#loadMatches());
     const list = getElement("tag-list", HTMLElement);
     this.#search.parentElement?.addEventListener("keydown", (event) => {
       if (event.key === "ArrowDown" || event.key === "ArrowUp") {
@@ -32,16 +33,23 @@ export class TagBrowser {
   }
 
   refresh() {
-    const prefix = this.#search.value;
+    this.#tagSearch.clearCache();
+    this.#loadMatches();
+  }
+
+  suspend() {
+    this.#panel.suspend();
+  }
+
+  #loadMatches() {
+    const text = this.#search.value.trim();
     this.#panel.load(DELAY_MILLIS, async (signal) => {
-      const page = await listTags({ prefix }, PAGE_SIZE, signal);
-      if (page.tags.length === 0) {
-        return createPlaceholder(prefix ? "No tag has this prefix." : "No tags yet. Load some with orthant import.");
-      }
-      const buttons = page.tags.map(({ tag, count }, index) =>
+      const { tags, hasMore, isScanPartial } = await this.#tagSearch.findTags(text, PAGE_SIZE, signal);
+      const buttons = tags.map(({ tag, count }, index) =>
         createElement(
           "button",
           {
+            value: tag,
             tabIndex: index === 0 ? 0 : -1,
             title: `${tag}: ${formatCount(count)} users`,
             onclick: () => this.#selectTag(tag),
@@ -50,8 +58,19 @@ export class TagBrowser {
           createElement("span", { className: "muted" }, formatCompact(count)),
         ),
       );
-      const footer = page.next_tag === null ? [] : [createPlaceholder("Type a prefix to find more tags.")];
-      return createElement("div", {}, ...buttons, ...footer);
+      const list = createElement("div", {}, ...buttons);
+      if (hasMore) {
+        list.append(createPlaceholder("Type more of a name to find other tags."));
+      } else if (isScanPartial) {
+        list.append(
+          createPlaceholder(`Tags after the first ${formatCount(MAX_SCANNED_TAG_COUNT)} are found only by prefix.`),
+        );
+      } else if (tags.length === 0) {
+        list.append(
+          createPlaceholder(text ? "No tag contains this text." : "No tags yet. Load some with orthant import."),
+        );
+      }
+      return list;
     });
   }
 }

@@ -1,114 +1,19 @@
-// Drives the console in Chromium, on a real three-node cluster with TLS and tokens.
+// The console's features on a healthy cluster.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
-
-const ORTHANT = fileURLToPath(new URL("../../bin/orthant", import.meta.url));
-const NODE_COUNT = 3;
-const MARKUP_TAG = '<img src=x onerror="alert(1)">';
-const USER_COUNT = 3000;
-
-const directory = mkdtempSync(join(tmpdir(), "orthant-console-"));
-const adminTokenFile = join(directory, "security", "admin-token");
-const userIds = Array.from({ length: USER_COUNT }, (_, index) => index * 100);
-const predicates = {
-  sports: (index) => index % 2 === 0,
-  "bought shoes": (index) => index % 3 === 0,
-  churned: (index) => index % 5 === 0,
-  "age:18-24": (index) => index % 4 === 0,
-  "age:25-34": (index) => index % 4 !== 0,
-  [MARKUP_TAG]: (index) => index < 7,
-};
-let url;
-let browser;
-/** Script errors, outside requests and native dialogs, none of which may occur. */
-const incidents = [];
-
-function runOrthant(commandArguments, input) {
-  const env = {
-    ...process.env,
-    ORTHANT_URL: url,
-    ORTHANT_TOKEN_FILE: adminTokenFile,
-    ORTHANT_CA_FILE: join(directory, "security", "ca.pem"),
-  };
-  return execFileSync(ORTHANT, commandArguments, { env, input, encoding: "utf8", stdio: "pipe" }).trim();
-}
-
-function isPortFree(port) {
-  return new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
-  });
-}
-
-/** Searches below the ephemeral ports, which an outgoing connection could take before the nodes start. */
-async function findBasePort() {
-  for (;;) {
-    const basePort = 20_000 + Math.floor(Math.random() * 10_000);
-    const checks = Array.from({ length: 2 * NODE_COUNT }, (_, offset) => isPortFree(basePort + offset));
-    if ((await Promise.all(checks)).every(Boolean)) {
-      return basePort;
-    }
-  }
-}
-
-before(async () => {
-  const basePort = await findBasePort();
-  url = `https://127.0.0.1:${basePort}`;
-  const options = ["--nodes", NODE_COUNT, "--base-port", basePort, "--heap", "512m"].map(String);
-  runOrthant(["cluster", "start", "--secure", "--data-dir", directory, ...options]);
-  const rows = Object.entries(predicates).flatMap(([tag, predicate]) =>
-    userIds.filter((_, index) => predicate(index)).map((userId) => `${userId},"${tag.replaceAll('"', '""')}"\n`),
-  );
-  runOrthant(["import", "--format", "csv", "-"], `user_id,tag\n${rows.join("")}`);
-  runOrthant(["split", "131072"]);
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
-});
-
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  assert.deepEqual(incidents.splice(0), []);
-});
-
-after(async () => {
-  await browser?.close();
-  runOrthant(["cluster", "stop", "--data-dir", directory]);
-  rmSync(directory, { recursive: true });
-});
-
-async function openPage(fragment = "", token = readFileSync(adminTokenFile, "utf8")) {
-  const context = await browser.newContext({
-    ignoreHTTPSErrors: true,
-    locale: "en-US",
-    permissions: ["clipboard-read", "clipboard-write"],
-  });
-  const page = await context.newPage();
-  page.on("pageerror", (error) => incidents.push(error.message));
-  page.on("dialog", (dialog) => incidents.push(dialog.message()));
-  page.on("request", (request) => request.url().includes(url) || incidents.push(request.url()));
-  await page.goto(`${url}/${fragment}`);
-  await page.getByLabel("Token").fill(token.trim());
-  await page.keyboard.press("Enter");
-  return page;
-}
-
-function selectUsers(...tags) {
-  return userIds.filter((_, index) => tags.every((tag) => predicates[tag](index)));
-}
-
-function waitForCount(page, expected) {
-  return page.locator(`#count[aria-busy="false"]:text-is("${expected.toLocaleString("en-US")}")`).waitFor();
-}
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import {
+  MARKUP_TAG,
+  NODE_COUNT,
+  openPage,
+  readAdminToken,
+  runOrthant,
+  selectUsers,
+  submitToken,
+  USER_COUNT,
+  waitForCount,
+} from "./fixture.js";
 
 test("refuses a wrong token, and disables what a role may not do", async () => {
   const page = await openPage("", "wrong");
@@ -246,4 +151,79 @@ test("shows ranges, replicas and nodes", async () => {
   assert.equal(await page.locator("#node-table .node-state.up").count(), NODE_COUNT);
   await page.getByRole("link", { name: "Audience" }).click();
   await waitForCount(page, selectUsers("sports").length);
+});
+
+test("signs in after Escape, and with a token in curly quotes", async () => {
+  const page = await openPage("", null);
+  await page.getByLabel("Token").waitFor();
+  await page.keyboard.press("Escape");
+  await page.getByLabel("Token").waitFor({ state: "hidden" });
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await submitToken(page, "orthant_a…z");
+  await page.getByText("Copy it again").waitFor();
+  await submitToken(page, `“${readAdminToken()}” `);
+  await waitForCount(page, USER_COUNT);
+});
+
+test("takes no repeated click or Enter as the confirmation of a replacement", async () => {
+  runOrthant(["save", "kept", "sports"]);
+  const page = await openPage("#expression=churned");
+  await page.locator("#save").click();
+  await page.getByLabel("Tag name").fill("kept");
+  const { x, y } = await page.getByRole("button", { name: "Save", exact: true }).boundingBox();
+  const clickSave = () => page.mouse.click(x + 20, y + 25);
+  const pressEnter = () => page.keyboard.press("Enter");
+  for (const submitForm of [clickSave, clickSave, pressEnter, pressEnter]) {
+    await Promise.all([page.waitForResponse(/prefix=kept/), submitForm()]);
+    await page.getByRole("button", { name: "Replace", disabled: false }).waitFor();
+  }
+  assert.equal(runOrthant(["count", "kept"]), String(selectUsers("sports").length));
+});
+
+test("reloads the charts when another client or a save changes the audience", async () => {
+  runOrthant(["save", "changing", "NOT sports"]);
+  const page = await openPage("#expression=NOT changing&prefix=age:18&compare=churned");
+  const waitForCharts = async (breakdownText, audienceSize) => {
+    await page.locator('#breakdown[aria-busy="false"] tr', { hasText: breakdownText }).waitFor();
+    await page.locator('#overlap[aria-busy="false"] tr:first-child .diagonal', { hasText: audienceSize }).waitFor();
+  };
+  await waitForCharts("age:18-24750", "1.5K");
+  runOrthant(["save", "changing", "'bought shoes'"]);
+  await waitForCharts("age:18-24500", "2K");
+  await page.locator("#save").click();
+  await page.getByLabel("Tag name").fill("changing");
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Replace" }).click();
+  await waitForCharts("age:18-24250", "1K");
+});
+
+test("finds a tag by any part of its name", async () => {
+  const page = await openPage();
+  await page.locator("#tag-search").fill("Shoes");
+  await page.locator('#tag-list[aria-busy="false"] button:only-child', { hasText: "bought shoes" }).waitFor();
+});
+
+test("inserts a clicked tag after the tag that holds the caret", async () => {
+  const page = await openPage("#expression=sports");
+  await waitForCount(page, selectUsers("sports").length);
+  await page.locator("#expression").evaluate((input) => input.setSelectionRange(3, 3));
+  await page.locator("#tag-list").getByRole("button", { name: "churned" }).click();
+  assert.equal(await page.locator("#expression").inputValue(), "sports AND churned");
+});
+
+test("shows long names in full", async () => {
+  const prefix = "long:campaign_2027_spring_newsletter_recipients_variant_";
+  runOrthant(["import", "--format", "csv", "-"], `user_id,tag\n0,${prefix}a\n100,${prefix}b\n`);
+  const page = await openPage(`#expression=${prefix}a OR ${prefix}b&prefix=long:`);
+  for (const selector of ["#tag-list bdi", "#breakdown .link", "#overlap th div"]) {
+    const label = page.locator(selector, { hasText: `${prefix}b` });
+    assert.ok(await label.evaluate((element) => element.scrollWidth <= element.clientWidth), selector);
+  }
+});
+
+test("keeps the overlap table beside mistyped comparisons", async () => {
+  const page = await openPage("#expression=sports&compare=chruned&compare=churned&compare=a AND");
+  await page.locator(".overlap-table").waitFor();
+  assert.deepEqual(await page.locator(".overlap-table td").allTextContents(), ["1.5K", "20%", "50%", "600"]);
+  assert.match(await page.locator("#overlap").textContent(), /Left out chruned: .*Left out a AND: /);
 });

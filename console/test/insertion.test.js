@@ -1,0 +1,28 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { planInsertion } from "../src/insertion.js";
+
+test("inserts a tag without splitting a token or moving a NOT", () => {
+  // One bar marks the caret, and two mark a selection.
+  for (const [marked, expected] of [
+    ["|", "new"],
+    ["|autos", "autos AND new"],
+    ['"bought| shoes" OR b', '"bought shoes" AND new OR b'],
+    ["a |OR b", "a AND new OR b"],
+    ["a OR|", "a OR new"],
+    ["a B|UT NOT b", "a BUT NOT b AND new"],
+    ["NOT |(a OR b)", "NOT (a OR b) AND new"],
+    ["AN|Y(a*)", "ANY(a*) AND new"],
+    ["ANY(a|*)", "ANY(a*, new)"],
+    ["ANY(|)", "ANY(new)"],
+    ["AT_LEAST(|2, a)", "AT_LEAST(2, new, a)"],
+    ["a|ut|os OR b", "new OR b"],
+    ["|a OR |b", "new AND b"],
+  ]) {
+    const expression = marked.replaceAll("|", "");
+    const selectionStart = marked.indexOf("|");
+    const selectionEnd = Math.max(selectionStart, marked.lastIndexOf("|") - 1);
+    const { text, start, end } = planInsertion(expression, selectionStart, selectionEnd, "new");
+    assert.equal(expression.slice(0, start) + text + expression.slice(end), expected, marked);
+  }
+});
