@@ -32,12 +32,14 @@ A replayed request that also held new records had a higher sequence, so it appli
 and produced another record: the user came back. Skipping records inside a range would need an offset per update in the log. Instead the consumer commits each
 request's last offset before sending it, and its successor never batches across such a bound.
 
-Seconds for 4 million records including start-up, one node, load average about 35, alternating:
+Seconds for 4 million records including start-up, into one node. Each pair of rows alternated, the first at a load average of about 35 and the second of about 15:
 
 | Version | 8 partitions | 1 partition |
 |---|---|---|
 | No commit before a request | 5.8, 6.8, 8.2 | 11.0, 9.0, 11.9 |
-| A commit between two requests | 6.3, 8.2, 9.5 | 13.7, 13.0, 15.3 |
+| A commit between two requests (commit f49e4e2) | 6.3, 8.2, 9.5 | 13.7, 13.0, 15.3 |
+| No commit before a request | 6.2, 6.1, 6.4 | 9.0, 8.1, 7.9 |
+| Up to two full requests are committed while one is in flight (chosen) | 6.6, 7.6, 6.5 | 7.8, 8.4, 7.9 |
 
 ## Wrong guesses
 

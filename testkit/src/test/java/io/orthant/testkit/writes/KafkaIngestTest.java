@@ -180,6 +180,7 @@ class KafkaIngestTest {
         broker.produceAdds("recreated", 0, 100);
         Process consumer = broker.startIngest("recreated", cluster);
         broker.awaitCommittedOffsets("recreated", 100);
+        OffsetAndMetadata oldCommit = broker.listCommits("recreated").iterator().next();
         sendSignal("STOP", consumer);
         broker.admin.deleteTopics(List.of("recreated")).all().get();
         broker.createTopic("recreated", 1);
@@ -189,6 +190,11 @@ class KafkaIngestTest {
         assertThat(consumer.waitFor(Duration.ofSeconds(30))).isTrue();
         assertThat(consumer.exitValue()).isNotZero();
         assertThat(broker.readLog()).contains("topic recreated was deleted and created again");
+        // Depending on timing, the consumer has committed its old position to the new topic.
+        broker.admin
+                .alterConsumerGroupOffsets("recreated", Map.of(new TopicPartition("recreated", 0), oldCommit))
+                .all()
+                .get();
         assertThat(broker.startIngest("recreated", cluster, "--stop-at-end").waitFor())
                 .isZero();
         assertThat(client.count("recreated")).isEqualTo(400);
