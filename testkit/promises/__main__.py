@@ -5,28 +5,31 @@ import secrets
 import sys
 import time
 from collections import Counter
-from contextlib import ExitStack
 from pathlib import Path
 
 from api_statements import ApiCheck
+from backups import BackupClient, check_backups
 from checker import check_history, find_missing_checks
-from cluster import Cluster, wait_for_recovery
+from cluster import Cluster, ClusterLauncher, wait_for_recovery
 from faults import FaultInjector
-from history import CELLS, Comparison, Fault
+from history import CELLS, Fault
 from isolation import IsolationCheck, request_outage
 from split_races import race_with_splits
 from staged_races import StagedRaces
+from token_changes import TokenCheck
 from transport import send_request
 from workload import Workload
 from writers import Session
 
 MAX_PRINTED_VIOLATIONS_PER_PROMISE = 8
+# One client each, so that some backups overlap.
+BACKUP_PAUSES_SECONDS = (4, 5)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 testkit/promises", description=__doc__)
     target = parser.add_mutually_exclusive_group(required=True)
-    target.add_argument("--base-port", type=int, help="start a local cluster on 3 ports per node, and inject faults")
+    target.add_argument("--base-port", type=int, help="start local clusters on 6 ports per node and 27 more")
     target.add_argument("--url", help="comma-separated URLs of a disposable cluster without TLS; injects no faults")
     parser.add_argument("--work-dir", type=Path, required=True, help="a new directory for logs and history.jsonl")
     parser.add_argument("--duration", type=float, default=180, help="seconds of load (default: %(default)s)")
@@ -37,12 +40,11 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_workload(arguments: argparse.Namespace, session: Session, cluster: Cluster | None) -> list[int]:
+def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Cluster | None) -> list[int]:
     """Returns the first ID of each range at the end."""
-    workload = Workload(session)
-    workload.start_clients()
+    session = workload.session
     print("clients started", flush=True)
-    try:
+    with session.history.record_timeout():
         if cluster:
             FaultInjector(cluster, workload).inject_faults(arguments.duration, arguments.faults)
         else:
@@ -56,20 +58,36 @@ def run_workload(arguments: argparse.Namespace, session: Session, cluster: Clust
         if cluster:
             StagedRaces(cluster, session).run_races()
         race_with_splits(session)
-    except TimeoutError as error:
-        session.history.events.append(Comparison("recovery", str(error), time.monotonic(), "timeout", "recovered"))
-        workload.stop_clients()
+    workload.stop_clients()
     # The controller's listing may lag, so the bounds of all nodes are combined.
     listings = (send_request(url, "/v1/ranges") for url in session.urls)
     ranges = [entry for listing in listings if listing.status == 200 for entry in listing.parse_json()["ranges"]]
     return sorted({entry["from_id"] for entry in ranges}) or CELLS
 
 
-def print_report(session: Session, range_bounds: list[int]) -> bool:
+def check_local_clusters(arguments: argparse.Namespace, session: Session) -> list[int]:
+    """Runs the workload with backups, then the restores and the token changes. Returns as run_workload does."""
+    launcher = ClusterLauncher(arguments.program, arguments.work_dir.resolve(), arguments.base_port)
+    backup_client = BackupClient(session)
+    with launcher.start_cluster(arguments.nodes, uses_tmpfs=arguments.tmpfs) as cluster:
+        session.urls = [node.url for node in cluster.nodes]
+        workload = Workload(session)
+        workload.start_clients()
+        for pause_seconds in BACKUP_PAUSES_SECONDS:
+            workload.start_loop(backup_client.take_backup, pause_seconds)
+        range_bounds = run_workload(arguments, workload, cluster)
+    check_backups(session, backup_client.backups, launcher)
+    with session.history.record_timeout(), launcher.start_cluster(arguments.nodes, is_secure=True) as cluster:
+        token_session = Session([node.url for node in cluster.nodes], session.prefix, session.history)
+        TokenCheck(token_session, cluster).check_tokens(arguments.duration / 4)
+    return range_bounds
+
+
+def print_report(session: Session, range_bounds: list[int], is_local: bool) -> bool:
     """Returns whether all promises held."""
     history = session.history
     check_counts, violations = check_history(history.events, range_bounds)
-    violations += find_missing_checks(check_counts)
+    violations += find_missing_checks(check_counts, is_local)
     for operation in sorted({operation for operation, _ in history.status_counts}):
         statuses = {status: count for (name, status), count in history.status_counts.items() if name == operation}
         print(f"{operation:20} responses by status: {dict(sorted(statuses.items()))}")
@@ -90,20 +108,18 @@ def main() -> int:
     arguments.work_dir.mkdir(parents=True)
     # The proxies share the interpreter with the clients; the default of 5 ms would delay every message between nodes.
     sys.setswitchinterval(0.0005)
-    with ExitStack() as cleanup:
-        cluster = None
+    session = Session([], f"check-{secrets.token_hex(3)}/")
+    try:
         if arguments.url:
-            urls = arguments.url.split(",")
+            session.urls = arguments.url.split(",")
+            workload = Workload(session)
+            workload.start_clients()
+            range_bounds = run_workload(arguments, workload, None)
         else:
-            work_directory = arguments.work_dir.resolve()
-            cluster = Cluster(arguments.program, work_directory, arguments.nodes, arguments.base_port, arguments.tmpfs)
-            cleanup.callback(cluster.stop_nodes)
-            cluster.start_nodes()
-            urls = [node.url for node in cluster.nodes]
-        session = Session(urls, f"check-{secrets.token_hex(3)}/")
-        cleanup.callback(session.history.write_file, arguments.work_dir / "history.jsonl")
-        range_bounds = run_workload(arguments, session, cluster)
-    return 0 if print_report(session, range_bounds) else 1
+            range_bounds = check_local_clusters(arguments, session)
+    finally:
+        session.history.write_file(arguments.work_dir / "history.jsonl")
+    return 0 if print_report(session, range_bounds, is_local=not arguments.url) else 1
 
 
 if __name__ == "__main__":

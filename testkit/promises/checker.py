@@ -6,12 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
-from history import CELLS, SLOT_COUNT, Comparison, Event, Read, WriteAttempt
+from history import CELLS, SLOT_COUNT, WHOLE_TAG_REGISTERS, Comparison, Event, Read, WriteAttempt
 
 # A run without one of these says nothing about that promise, so it fails.
 REQUIRED_CHECKS = (
     "register reads",
     "ledger reads",
+    "whole tags",
     "one version per range",
     "random expressions",
     "no double counting",
@@ -22,6 +23,12 @@ REQUIRED_CHECKS = (
     "no partial answer",
     "API statements",
 )
+# These need clusters that the check starts itself.
+LOCAL_CHECKS = ("backup", "restore", "revocation")
+
+
+def compute_suffix_minima(times: list[float]) -> list[float]:
+    return list(accumulate(reversed(times), min))[::-1]
 
 
 class CellTimeline:
@@ -33,8 +40,7 @@ class CellTimeline:
         # When the first attempt began that was not rejected, and when the first was reported durable.
         self.start_times = [-math.inf] + [math.inf] * (version_count - 1)
         self.durable_times = list(self.start_times)
-        # Without a producer, an attempt with an unknown outcome may apply at any later time.
-        self.unfenced_versions: set[int] = set()
+        producer_ids: list[str | None] = [None] * version_count
         for attempt in attempts:
             version, outcome = attempt.version, attempt.outcomes[cell_index]
             self.masks[version] = attempt.mask
@@ -42,15 +48,38 @@ class CellTimeline:
                 self.start_times[version] = min(self.start_times[version], attempt.start_time)
             if outcome == "durable":
                 self.durable_times[version] = min(self.durable_times[version], attempt.end_time)
-            if outcome == "unknown" and not attempt.has_producer:
-                self.unfenced_versions.add(version)
-        self.start_suffix_minima = list(accumulate(reversed(self.start_times), min))[::-1]
-        self.durable_suffix_minima = list(accumulate(reversed(self.durable_times), min))[::-1]
+            producer_ids[version] = attempt.producer_id
+        self.start_suffix_minima = compute_suffix_minima(self.start_times)
+        self.obsolete_times = self.compute_obsolete_times(producer_ids)
+        # The last writes, and those with an unknown outcome that nothing fences, which may apply at any later time.
+        self.lasting_versions = [
+            version for version, time in enumerate(self.obsolete_times) if time == math.inf > self.start_times[version]
+        ]
+        finite_times = (time if time < math.inf else -math.inf for time in self.obsolete_times)
+        self.obsolete_prefix_maxima = list(accumulate(finite_times, max))
+
+    def compute_obsolete_times(self, producer_ids: list[str | None]) -> list[float]:
+        """Returns, for each version, when a write was acknowledged that must be ordered after it."""
+        writes = sorted(zip(self.start_times[1:], self.durable_times[1:], strict=True))
+        durable_suffix_minima = compute_suffix_minima([*(durable_time for _, durable_time in writes), math.inf])
+        times = [durable_suffix_minima[bisect_left(writes, (time, time))] for time in self.durable_times]
+        fence_times: dict[str, float] = defaultdict(lambda: math.inf)
+        for version in reversed(range(len(times))):
+            if producer_id := producer_ids[version]:
+                times[version] = min(times[version], fence_times[producer_id])
+                fence_times[producer_id] = min(fence_times[producer_id], self.durable_times[version])
+        return times
 
     def find_allowed_masks(self, read: Read) -> set[int]:
-        oldest = bisect_left(self.durable_suffix_minima, read.start_time) - 1
-        versions = {*range(oldest, bisect_left(self.start_suffix_minima, read.end_time)), *self.unfenced_versions}
-        return {self.masks[version] for version in versions if self.start_times[version] < read.end_time}
+        oldest = bisect_left(self.obsolete_prefix_maxima, read.start_time)
+        return {
+            self.masks[version]
+            for version in (
+                *range(oldest, bisect_left(self.start_suffix_minima, read.end_time)),
+                *self.lasting_versions,
+            )
+            if self.start_times[version] < read.end_time and self.obsolete_times[version] >= read.start_time
+        }
 
     def find_ledger_errors(self, read: Read, ledger: int) -> Iterator[tuple[str, str]]:
         for version in range(1, max(len(self.masks), ledger.bit_length())):
@@ -67,6 +96,10 @@ def check_read(read: Read, timelines: list[CellTimeline], range_bounds: list[int
         yield from timelines[0].find_ledger_errors(read, int(read.ledger, 16))
         return
     allowed_masks = [timeline.find_allowed_masks(read) for timeline in timelines]
+    if read.register in WHOLE_TAG_REGISTERS and (
+        len(set(read.masks or [])) > 1 or not set(read.slot_counts or []) <= {0, len(read.cells)}
+    ):
+        yield "whole tags", f"the cells hold different versions: {read.slot_counts or read.masks}"
     if read.masks is not None:
         # Ranges never merge, so cells that share a range at the end have always shared one.
         masks_by_range: dict[int, int] = {}
@@ -101,6 +134,7 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
                 violations.append(f"{event.promise} at {event.end_time:.3f}: {event.description}: {values}")
         elif isinstance(event, Read):
             check_counts["register reads" if event.ledger is None else "ledger reads"] += 1
+            check_counts["whole tags"] += event.register in WHOLE_TAG_REGISTERS and len(event.cells) > 1
             for cell in event.cells:
                 if (event.register, cell) not in timelines:
                     timelines[event.register, cell] = CellTimeline(attempts[event.register], CELLS.index(cell))
@@ -112,5 +146,6 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
     return check_counts, violations
 
 
-def find_missing_checks(check_counts: Counter[str]) -> list[str]:
-    return [f"the run made no check of the kind {kind!r}" for kind in REQUIRED_CHECKS if not check_counts[kind]]
+def find_missing_checks(check_counts: Counter[str], is_local: bool = False) -> list[str]:
+    kinds = REQUIRED_CHECKS + (LOCAL_CHECKS if is_local else ())
+    return [f"the run made no check of the kind {kind!r}" for kind in kinds if not check_counts[kind]]

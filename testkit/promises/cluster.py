@@ -1,14 +1,17 @@
-"""A local cluster of `orthant server` processes."""
+"""Local clusters of `orthant server` processes."""
 
 import os
 import re
+import ssl
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from proxy import Network
-from transport import send_request, send_until_success, wait_until
+from transport import Credentials, credentials_by_url, send_request, send_until_success, wait_until
 
 HEAP_MIB = 384
 # Nodes refuse bulk writes when less than the heap size is free.
@@ -48,6 +51,8 @@ class Node:
 
 class Cluster:
     def __init__(self, program: Path, work_directory: Path, node_count: int, base_port: int, uses_tmpfs: bool) -> None:
+        self.program = program
+        self.work_directory = work_directory
         self.uses_tmpfs = uses_tmpfs
         self.network = Network(lambda: {node.node_id: node.process.pid for node in self.nodes if node.process})
         self.nodes: list[Node] = []
@@ -60,6 +65,15 @@ class Cluster:
                 node.command += [option, f"127.0.0.1:{http_port + offset}"]
             self.network.start_proxy(node_id, http_port + 2, http_port + 1)
             self.nodes.append(node)
+
+    def enable_security(self) -> None:
+        directory = self.work_directory / "security"
+        subprocess.run([self.program, "certificates", "--dir", directory, "127.0.0.1"], check=True, capture_output=True)
+        tls_context = ssl.create_default_context(cafile=directory / "ca.pem")
+        for node in self.nodes:
+            node.url = node.url.replace("http:", "https:")
+            node.command += ["--security-dir", str(directory / "127.0.0.1")]
+            credentials_by_url[node.url] = Credentials(tls_context, (directory / "admin-token").read_text().strip())
 
     def start_nodes(self) -> None:
         for node in self.nodes:
@@ -78,6 +92,33 @@ class Cluster:
 
     def wait_for_recovery(self) -> None:
         wait_for_recovery([node.url for node in self.nodes])
+
+
+@dataclass
+class ClusterLauncher:
+    """Starts clusters on consecutive ports. They share one backup directory."""
+
+    program: Path
+    work_directory: Path
+    next_port: int
+
+    @contextmanager
+    def start_cluster(self, node_count: int, uses_tmpfs: bool = False, is_secure: bool = False) -> Iterator[Cluster]:
+        directory = self.work_directory / f"cluster-{self.next_port}"
+        directory.mkdir()
+        backup_directory = self.work_directory / "backups"
+        backup_directory.mkdir(exist_ok=True)
+        cluster = Cluster(self.program, directory, node_count, self.next_port, uses_tmpfs)
+        self.next_port += 3 * node_count
+        for node in cluster.nodes:
+            node.command += ["--backup-dir", str(backup_directory)]
+        if is_secure:
+            cluster.enable_security()
+        try:
+            cluster.start_nodes()
+            yield cluster
+        finally:
+            cluster.stop_nodes()
 
 
 def wait_for_recovery(urls: list[str]) -> None:

@@ -1,13 +1,16 @@
 """The data model of the check, and the record of what clients sent and received.
 
-A register is a tag with one writer. Each write replaces the register's 32 slots (user IDs) in every cell (chunk) by
+A register is a tag. Each write replaces the register's 32 slots (user IDs) in every cell (chunk) by
 a mask that encodes the write's version. A chunk never spans ranges, so any read of a cell must return one whole mask.
 """
 
 import dataclasses
 import json
 import threading
+import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -26,6 +29,8 @@ LEDGER_OFFSET = 128
 # The isolation check adds the ID from_id + PROBE_OFFSET to each range.
 PROBE_OFFSET = LEDGER_OFFSET - 1
 MAX_VERSION = CHUNK_SIZE - LEDGER_OFFSET - 2
+# Only saves, replaces and drops write these, so every read must return the same mask in all cells.
+WHOLE_TAG_REGISTERS = ("imported", "saved", "shared")
 FAULT_STATUSES = (TRANSPORT_ERROR, 429, 503, 504)
 
 Outcome = Literal["durable", "rejected", "unknown"]
@@ -41,7 +46,7 @@ class WriteAttempt:
     register: str
     version: int
     mask: int
-    has_producer: bool
+    producer_id: str | None
     url: str
     start_time: float
     end_time: float
@@ -114,18 +119,26 @@ class History:
         source = response.url if actual == expected else response.describe()
         self.events.append(Comparison(promise, f"{description}: {source}", response.end_time, actual, expected))
 
+    @contextmanager
+    def record_timeout(self) -> Iterator[None]:
+        """Turns a TimeoutError, which means that the cluster did not recover, into a violation."""
+        try:
+            yield
+        except TimeoutError as error:
+            self.events.append(Comparison("recovery", str(error), time.monotonic(), "timeout", "recovered"))
+
     def write_file(self, path: Path) -> None:
         with path.open("w") as file:
             for event in self.events:
                 print(json.dumps({"type": type(event).__name__, **dataclasses.asdict(event)}), file=file)
 
 
-def classify_outcomes(response: Response) -> list[Outcome]:
+def classify_outcomes(response: Response, cells: list[int] = CELLS) -> list[Outcome]:
     """Returns what a write's response claims for each cell."""
     if response.status in (200, 429):
-        return ["durable" if response.status == 200 else "rejected"] * len(CELLS)
+        return ["durable" if response.status == 200 else "rejected"] * len(cells)
     if response.status not in (503, 504) or not (failed_ranges := response.parse_json().get("failed_ranges")):
-        return ["unknown"] * len(CELLS)
+        return ["unknown"] * len(cells)
 
     def find_outcome(cell: int) -> Outcome:
         for failed in failed_ranges:
@@ -133,4 +146,4 @@ def classify_outcomes(response: Response) -> list[Outcome]:
                 return "rejected" if failed["outcome"] == "rejected" else "unknown"
         return "durable"
 
-    return [find_outcome(cell) for cell in CELLS]
+    return [find_outcome(cell) for cell in cells]

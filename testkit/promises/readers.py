@@ -5,33 +5,28 @@ from functools import partial
 
 from history import CELLS, DELETED_SLOT_OFFSET, DENSE_CHUNK_COUNT, LEDGER_OFFSET, SLOT_COUNT, Read
 from roaring import CHUNK_SIZE, Chunks, decode_roaring64, encode_roaring64, group_ids
-from transport import Response, send_request, send_until_success
-from writers import ALL_SLOTS, Session, list_slot_ids
+from transport import Response, send_request, send_until_success, wait_until
+from writers import ALL_SLOTS, WRITER_TYPES, Session, list_slot_ids
 
 QUERY_OPTIONS = {"allow_unknown_tags": True, "timeout_ms": 1500}
+RECOVERY_TIMEOUT_SECONDS = 90
 ID_ENDPOINTS = ("text", "roaring64", "users")
 REGISTER_ENDPOINTS = (*ID_ENDPOINTS, "counts", "breakdown", "overlap")
 
 
 class Reader:
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, backup_times: tuple[float, float] | None = None) -> None:
+        """With backup_times, the session's cluster was restored from a backup that ran between those times."""
         self.session = session
         self.history = session.history
-        # Three random tags of half the dense IDs, apart from the slots.
-        self.constants = [
-            {
-                index: random.getrandbits(CHUNK_SIZE - LEDGER_OFFSET) << LEDGER_OFFSET
-                for index in range(DENSE_CHUNK_COUNT)
-            }
-            for _ in range(3)
-        ]
-        first, second, third = self.constants
+        self.backup_times = backup_times
+        first, second, third = session.constants
         self.expression = "({} AND {}) BUT NOT {}".format(*(f"{session.prefix}constant:{index}" for index in range(3)))
         self.audience = {index: first[index] & second[index] & ~third[index] for index in first}
 
     def build_constant_import(self, index: int) -> tuple[str, bytes]:
         path = f"/v1/import?format=roaring64&timeout_ms=10000&tag={self.session.prefix}constant:{index}"
-        return path, encode_roaring64(self.constants[index])
+        return path, encode_roaring64(self.session.constants[index])
 
     def load_constants(self) -> None:
         url = self.session.urls[0]
@@ -41,12 +36,12 @@ class Reader:
         ]
         send_until_success(url, "/v1/updates", {"updates": updates})
         send_until_success(url, "/v1/users/delete", {"user_ids": list_slot_ids(ALL_SLOTS, DELETED_SLOT_OFFSET)})
-        for index in range(len(self.constants)):
+        for index in range(len(self.session.constants)):
             send_until_success(url, *self.build_constant_import(index))
 
     def reload_constant(self) -> None:
         """Replaces a tag by its own members, which no reader may notice."""
-        path, body = self.build_constant_import(random.randrange(len(self.constants)))
+        path, body = self.build_constant_import(random.randrange(len(self.session.constants)))
         self.history.record_response("bulk import", self.session.send_to_any_node(path + "&mode=replace", body))
 
     def fetch_ids(self, url: str, endpoint: str, query: dict[str, object]) -> tuple[Response, Chunks | None]:
@@ -87,9 +82,9 @@ class Reader:
                 )
         return response.status == 200
 
-    def read_register(self, url: str, register: str, endpoint: str) -> bool:
+    def read_register(self, url: str, register: str, endpoint: str, cells: list[int] | None = None) -> bool:
         tag = self.session.prefix + register
-        cells = random.choice((CELLS, CELLS, [random.choice(CELLS)]))
+        cells = cells or random.choice((CELLS, CELLS, [random.choice(CELLS)]))
         query: dict[str, object] = {**QUERY_OPTIONS, "expression": tag}
         offset = DELETED_SLOT_OFFSET if register == "deleted" else 0
         if len(cells) == 1:
@@ -107,8 +102,12 @@ class Reader:
         else:
             response, slot_counts = self.count_slots(url, endpoint, query)
         if response.status == 200:
-            times = response.start_time, response.end_time
-            self.history.events.append(Read(register, endpoint, url, *times, cells, masks, slot_counts))
+            start_time, end_time = self.backup_times or (response.start_time, response.end_time)
+            if register == "copy":
+                # The copy holds a version that its source had at some time since the last acknowledged save began.
+                register = "shared"
+                start_time = next(start for start, end in reversed(self.session.copy_times) if end < start_time)
+            self.history.events.append(Read(register, endpoint, url, start_time, end_time, cells, masks, slot_counts))
         return response.status == 200
 
     def count_slots(self, url: str, endpoint: str, query: dict[str, object]) -> tuple[Response, list[int] | None]:
@@ -142,6 +141,12 @@ class Reader:
         response, chunks = self.fetch_ids(url, "roaring64", {**QUERY_OPTIONS, **query})
         if chunks is not None:
             ledger = f"{chunks.get(cell // CHUNK_SIZE, 0) >> LEDGER_OFFSET:x}"
-            times = response.start_time, response.end_time
+            times = self.backup_times or (response.start_time, response.end_time)
             self.history.events.append(Read("abandoned", "ledger", url, *times, [cell], ledger=ledger))
         return chunks is not None
+
+    def read_everything(self, url: str) -> None:
+        reads = [partial(self.read_register, url, register, "text", CELLS) for register in WRITER_TYPES]
+        reads += [partial(self.read_ledger, url, cell) for cell in CELLS]
+        for read in [*reads, partial(self.read_constants, url)]:
+            wait_until(read, RECOVERY_TIMEOUT_SECONDS, f"a final read through {url}")

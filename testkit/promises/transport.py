@@ -2,9 +2,11 @@
 
 import http.client
 import json
+import ssl
 import threading
 import time
 from collections.abc import Callable
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlsplit
@@ -14,6 +16,16 @@ TRANSPORT_ERROR = 0
 SOCKET_TIMEOUT_SECONDS = 20
 
 _thread_state = threading.local()
+
+
+@dataclass(frozen=True)
+class Credentials:
+    tls_context: ssl.SSLContext
+    admin_token: str
+
+
+# The nodes that use TLS and tokens.
+credentials_by_url: dict[str, Credentials] = {}
 
 
 @dataclass(frozen=True)
@@ -32,16 +44,39 @@ class Response:
         return f"{self.url} returned {self.status} {self.body[:300].decode(errors='replace')}"
 
 
-def send_request(url: str, path: str, body: object = None, method: str | None = None) -> Response:
+def create_connection(url: str) -> http.client.HTTPConnection:
+    address = urlsplit(url).netloc
+    if credentials := credentials_by_url.get(url):
+        return http.client.HTTPSConnection(address, timeout=SOCKET_TIMEOUT_SECONDS, context=credentials.tls_context)
+    return http.client.HTTPConnection(address, timeout=SOCKET_TIMEOUT_SECONDS)
+
+
+def encode_body(body: object) -> bytes:
+    return body if isinstance(body, bytes) else json.dumps(body).encode()
+
+
+def send_and_disconnect(url: str, path: str, body: object, wait: Callable[[], None], missing_bytes: int = 0) -> None:
+    """Closes the connection when wait returns. Content-Length announces missing_bytes more than the body has."""
+    content = encode_body(body)
+    with suppress(OSError), closing(create_connection(url)) as connection:
+        connection.request("POST", path, content, {"Content-Length": str(len(content) + missing_bytes)})
+        wait()
+
+
+def send_request(
+    url: str, path: str, body: object = None, method: str | None = None, token: str | None = None
+) -> Response:
     """Sends bytes as they are and any other body as JSON. A transport failure has the status TRANSPORT_ERROR."""
     connections: dict[str, http.client.HTTPConnection] = vars(_thread_state).setdefault("connections", {})
     if url not in connections:
-        connections[url] = http.client.HTTPConnection(urlsplit(url).netloc, timeout=SOCKET_TIMEOUT_SECONDS)
+        connections[url] = create_connection(url)
     connection = connections[url]
-    content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+    content = None if body is None else encode_body(body)
+    credentials = credentials_by_url.get(url)
+    request_headers = {"Authorization": f"Bearer {token or credentials.admin_token}"} if credentials else {}
     start_time = time.monotonic()
     try:
-        connection.request(method or ("GET" if body is None else "POST"), path, content)
+        connection.request(method or ("GET" if body is None else "POST"), path, content, request_headers)
         response = connection.getresponse()
         response_body = response.read()
     except (OSError, http.client.HTTPException) as error:

@@ -2,21 +2,17 @@
 
 import random
 import threading
-import time
-import traceback
 from collections.abc import Callable
 from functools import partial
 
 from expression_bursts import BurstClient
-from history import CELLS, DENSE_CHUNK_COUNT, MAX_VERSION, Comparison
+from history import CELLS, DENSE_CHUNK_COUNT, MAX_VERSION
 from readers import REGISTER_ENDPOINTS, Reader
 from roaring import CHUNK_SIZE
-from transport import wait_until
 from writers import WRITER_TYPES, RegisterWriter, Session
 
 # Enough readers that some keep running while others wait for a paused node.
 READER_COUNT = 10
-RECOVERY_TIMEOUT_SECONDS = 90
 
 
 class Workload:
@@ -32,29 +28,21 @@ class Workload:
         burst_client = BurstClient(self.session)
         burst_client.load_tags()
         self.start_loop(burst_client.update_and_query, 0.5)
-        for register, writer_type in WRITER_TYPES.items():
-            self.start_loop(partial(self.write_and_read, writer_type(self.session, register)), 0.02)
+        for register, writer_types in WRITER_TYPES.items():
+            for writer_type in writer_types:
+                self.start_loop(partial(self.write_and_read, writer_type(self.session, register)), 0.02)
         for _ in range(READER_COUNT):
             self.start_loop(self.read_anything, 0.03)
         self.start_loop(self.reader.reload_constant, 1)
         self.start_loop(self.change_placement, 0.7)
 
     def start_loop(self, action: Callable[[], None], pause_seconds: float) -> None:
-        def run_loop() -> None:
-            while not self.session.stop_event.wait(pause_seconds):
-                try:
-                    action()
-                except Exception:
-                    event = Comparison("errors", traceback.format_exc(), time.monotonic(), "exception", None)
-                    self.session.history.events.append(event)
-
-        self.threads.append(threading.Thread(target=run_loop, daemon=True))
-        self.threads[-1].start()
+        self.threads.append(self.session.start_loop(action, pause_seconds))
 
     def write_and_read(self, writer: RegisterWriter) -> None:
         """A read directly after the acknowledgment is the most likely one to be stale."""
-        if writer.version < MAX_VERSION:
-            writer.version += 1
+        writer.version = next(writer.versions)
+        if writer.version <= MAX_VERSION:
             writer.write_next_version()
             self.reader.read_register(random.choice(self.session.urls), writer.register, "roaring64")
 
@@ -96,7 +84,4 @@ class Workload:
 
     def read_final_state(self) -> None:
         for url in self.session.urls:
-            reads = [partial(self.reader.read_register, url, register, "text") for register in WRITER_TYPES]
-            reads += [partial(self.reader.read_ledger, url, cell) for cell in CELLS]
-            for read in [*reads, partial(self.reader.read_constants, url)]:
-                wait_until(read, RECOVERY_TIMEOUT_SECONDS, f"a final read through {url}")
+            self.reader.read_everything(url)

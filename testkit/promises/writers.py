@@ -1,25 +1,42 @@
-"""One client per register; each exercises another write endpoint or retry policy."""
+"""The clients that write registers; each exercises another write endpoint or retry policy."""
 
 import random
+import secrets
 import threading
+import time
+import traceback
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import count
+from urllib.parse import urlencode
 
 from history import (
     CELLS,
     DELETED_SLOT_OFFSET,
+    DENSE_CHUNK_COUNT,
     LEDGER_OFFSET,
     SLOT_COUNT,
+    Comparison,
     History,
     WriteAttempt,
     classify_outcomes,
     encode_version,
 )
-from roaring import encode_roaring64, group_ids, list_bits
-from transport import Response, send_request
+from roaring import CHUNK_SIZE, Chunks, encode_roaring64, group_ids, list_bits
+from transport import Response, send_and_disconnect, send_request
 
 ALL_SLOTS = 2**SLOT_COUNT - 1
 # The short timeouts expire while a write is in progress, which produces unknown outcomes without any fault.
 TIMEOUTS_MS = (2, 10, 300, 1500, 1500, 1500)
+
+
+def draw_constants() -> list[Chunks]:
+    """Returns three random tags of half the dense IDs, apart from the slots."""
+    return [
+        {index: random.getrandbits(CHUNK_SIZE - LEDGER_OFFSET) << LEDGER_OFFSET for index in range(DENSE_CHUNK_COUNT)}
+        for _ in range(3)
+    ]
 
 
 @dataclass
@@ -30,9 +47,28 @@ class Session:
     prefix: str
     history: History = field(default_factory=History)
     stop_event: threading.Event = field(default_factory=threading.Event)
+    constants: list[Chunks] = field(default_factory=draw_constants)
+    versions_by_register: dict[str, Iterator[int]] = field(default_factory=lambda: defaultdict(lambda: count(1)))
+    # The start and end times of the acknowledged saves of the register "shared" as the tag "copy".
+    copy_times: list[tuple[float, float]] = field(default_factory=lambda: [(0, 0)])
 
     def send_to_any_node(self, path: str, body: object = None) -> Response:
         return send_request(random.choice(self.urls), path, body)
+
+    def start_loop(self, action: Callable[[], None], pause_seconds: float) -> threading.Thread:
+        """Repeats the action until stop_event is set."""
+
+        def run_loop() -> None:
+            while not self.stop_event.wait(pause_seconds):
+                try:
+                    action()
+                except Exception:
+                    event = Comparison("errors", traceback.format_exc(), time.monotonic(), "exception", None)
+                    self.history.events.append(event)
+
+        thread = threading.Thread(target=run_loop, daemon=True)
+        thread.start()
+        return thread
 
 
 def list_slot_ids(mask: int, offset: int = 0) -> list[int]:
@@ -44,6 +80,8 @@ class RegisterWriter:
         self.session = session
         self.register = register
         self.tag = session.prefix + register
+        self.producer_id = f"{self.tag}-{secrets.token_hex(4)}"
+        self.versions = session.versions_by_register[register]
         self.version = 0
 
     def write_next_version(self) -> None:
@@ -56,19 +94,19 @@ class RegisterWriter:
         ]
 
     def add_producer(self, body: dict[str, object], producer_index: int = 0) -> dict[str, object]:
-        return {**body, "producer_id": f"{self.tag}-{producer_index}", "sequence": self.version}
+        return {**body, "producer_id": f"{self.producer_id}-{producer_index}", "sequence": self.version}
 
-    def send_attempt(self, path: str, body: bytes | dict[str, object], mask: int) -> bool:
-        has_producer = isinstance(body, dict)
-        if isinstance(body, dict):
-            body = {**body, "timeout_ms": random.choice(TIMEOUTS_MS)}
-        response = self.session.send_to_any_node(path, body)
+    def send_attempt(self, path: str, body: dict[str, object], mask: int) -> bool:
+        response = self.session.send_to_any_node(path, {**body, "timeout_ms": random.choice(TIMEOUTS_MS)})
+        return self.record_attempt(path, response, mask, str(body["producer_id"]))
+
+    def record_attempt(self, path: str, response: Response, mask: int, producer_id: str | None) -> bool:
         times = response.start_time, response.end_time
         outcomes = classify_outcomes(response)
         self.session.history.events.append(
-            WriteAttempt(self.register, self.version, mask, has_producer, response.url, *times, outcomes)
+            WriteAttempt(self.register, self.version, mask, producer_id, response.url, *times, outcomes)
         )
-        return self.session.history.record_response(path.partition("?")[0], response)
+        return self.session.history.record_response(path, response)
 
     def send_with_retries(self, path: str, body: dict[str, object], mask: int) -> bool:
         while not self.send_attempt(path, body, mask):
@@ -110,6 +148,8 @@ class ReplayingWriter(RegisterWriter):
 
 
 class ImportingWriter(RegisterWriter):
+    """Replaces the tag. It cuts off every tenth upload, whose version no read may ever return."""
+
     def write_next_version(self) -> None:
         mask = encode_version(self.version)
         user_ids = list_slot_ids(mask)
@@ -119,7 +159,19 @@ class ImportingWriter(RegisterWriter):
             "csv": "\r\n".join(["user_id", *map(str, reversed(user_ids))]).encode(),
         }
         name, body = random.choice(list(bodies.items()))
-        self.send_attempt(f"/v1/import?tag={self.tag}&mode=replace&format={name}&timeout_ms=3000", body, mask)
+        parameters: dict[str, object] = {"tag": self.tag, "mode": "replace", "format": name, "timeout_ms": 3000}
+        producer_id = self.producer_id if self.register == "shared" else None
+        if producer_id:
+            parameters |= {
+                "producer_id": producer_id,
+                "sequence": self.version,
+                "timeout_ms": random.choice(TIMEOUTS_MS),
+            }
+        path = "/v1/import?" + urlencode(parameters)
+        if random.randrange(10) == 0:
+            send_and_disconnect(random.choice(self.session.urls), path, body, lambda: time.sleep(0.05), missing_bytes=1)
+        else:
+            self.record_attempt("/v1/import", self.session.send_to_any_node(path, body), mask, producer_id)
 
 
 class SavingWriter(RegisterWriter):
@@ -134,6 +186,17 @@ class SavingWriter(RegisterWriter):
         self.send_attempt("/v1/tags/save", self.add_producer({"tag": self.tag, "expression": expression}), mask)
 
 
+class CopyingWriter(RegisterWriter):
+    """Saves the shared register under another name, while other clients save, replace and drop that source."""
+
+    def write_next_version(self) -> None:
+        body = self.add_producer({"tag": self.tag, "expression": self.session.prefix + "shared"})
+        body |= {"allow_unknown_tags": True, "timeout_ms": random.choice(TIMEOUTS_MS)}
+        response = self.session.send_to_any_node("/v1/tags/save", body)
+        if self.session.history.record_response("/v1/tags/save", response):
+            self.session.copy_times.append((response.start_time, response.end_time))
+
+
 class DeletingWriter(RegisterWriter):
     """Adds users and deletes them in turn, so that ALL holds the same mask as the tag."""
 
@@ -146,10 +209,12 @@ class DeletingWriter(RegisterWriter):
             self.send_with_retries("/v1/users/delete", body, 0)
 
 
-WRITER_TYPES: dict[str, type[RegisterWriter]] = {
-    "abandoned": AbandoningWriter,
-    "replayed": ReplayingWriter,
-    "imported": ImportingWriter,
-    "saved": SavingWriter,
-    "deleted": DeletingWriter,
+WRITER_TYPES: dict[str, list[type[RegisterWriter]]] = {
+    "abandoned": [AbandoningWriter],
+    "replayed": [ReplayingWriter],
+    "imported": [ImportingWriter],
+    "saved": [SavingWriter],
+    "deleted": [DeletingWriter],
+    "shared": [SavingWriter, SavingWriter, ImportingWriter, ImportingWriter],
+    "copy": [CopyingWriter],
 }
