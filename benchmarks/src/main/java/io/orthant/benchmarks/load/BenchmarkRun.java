@@ -27,8 +27,10 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One or more measurements on a loaded cluster, and then the check of all their answers. */
 public final class BenchmarkRun {
@@ -145,6 +147,16 @@ public final class BenchmarkRun {
                 .orElseThrow();
         measurements.add(merged);
         return merged;
+    }
+
+    /** Runs {@code request}, which evaluates {@code query} or returns null, and adds its count to the checked answers. */
+    public @Nullable Long recordAnswer(Query query, Supplier<@Nullable Long> request) {
+        long sentNanos = group.getNanos();
+        Long count = request.get();
+        if (count != null) {
+            answers.add(new Answer(query, sentNanos, group.getNanos(), count));
+        }
+        return count;
     }
 
     /** Returns the measurements so far, with a check of no answers. */

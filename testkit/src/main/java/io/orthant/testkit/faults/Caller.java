@@ -1,5 +1,6 @@
 package io.orthant.testkit.faults;
 
+import io.orthant.client.ClientBuilder;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
@@ -26,14 +27,13 @@ final class Caller implements AutoCloseable {
     private final List<String> urls;
     private final Map<String, OrthantClient> clients = new HashMap<>();
 
-    Caller(History history, List<String> urls, Duration timeout) {
+    Caller(History history, ClientBuilder builder, List<String> urls, Duration timeout) {
         this.history = history;
         this.urls = urls;
         for (String url : urls) {
             clients.put(
                     url,
-                    OrthantClient.builder()
-                            .urls(url)
+                    builder.urls(url)
                             .hedging(false)
                             .retries(false)
                             .discovery(false)

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -85,13 +86,27 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Selects the data and the queries (default: a new one).")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
 
+    @Option(
+            names = "--tag-operations",
+            description = "Also save, replace and drop tags concurrently, and check their counts.")
+    boolean hasTagOperations;
+
+    @Option(names = "--secure", description = "Use TLS and tokens. Excludes network_cut and slow_network.")
+    boolean isSecure;
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
+        boolean needsProxies = scenarios.stream().anyMatch(Scenario::needsProxies);
+        if (isSecure && needsProxies) {
+            throw new ParameterException(
+                    spec.commandLine(), "--secure needs --scenarios without network_cut and slow_network");
+        }
         PrintWriter output = spec.commandLine().getOut();
         output.println("running with --seed " + seed);
-        TestCluster.Builder builder =
-                TestCluster.builder(workDirectory).nodeCount(nodeCount).withOptions(options -> options.withHeap(heap));
-        if (scenarios.stream().anyMatch(Scenario::needsProxies)) {
+        TestCluster.Builder builder = TestCluster.builder(workDirectory)
+                .nodeCount(nodeCount)
+                .withOptions(options -> (isSecure ? options.withSecurity() : options).withHeap(heap));
+        if (needsProxies) {
             builder.withProxies();
         }
         if (scenarios.contains(Scenario.SLOW_DISK)) {
@@ -111,37 +126,52 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                     defaults.densityFactor());
             new DatasetLoader(cluster.getClient(), group, dataset).loadDataset(IMPORT_THREAD_COUNT);
             BenchmarkRun run = new BenchmarkRun(cluster.getClient(), group, seed);
-            ScenarioPlayer player = new ScenarioPlayer(cluster, dataset);
-            TextReport report = new TextReport(output);
-            Path resultFile = workDirectory.resolve("result.json");
-            List<Measurement> measurements = new ArrayList<>();
-            for (int index = 0; index < scenarios.size(); index++) {
-                output.printf("%nscenario %s", scenarios.get(index));
-                Scenario scenario = scenarios.get(index);
-                OrthantClient countClient = scenario == Scenario.ENDPOINT_PAUSE ? endpointClient : cluster.getClient();
-                Measurement measurement = measureScenario(
-                        run,
-                        countClient,
-                        player,
-                        scenario,
-                        index == 0 || scenario == Scenario.EXPORTS ? warmUpSeconds : 1);
-                report.printMeasurement(measurement);
-                report.printEvents(measurement, player.getEvents());
-                // A run that is interrupted keeps its samples, with no answer checked.
-                measurements.add(measurement);
-                new BenchmarkResult(
-                                BenchmarkResult.FORMAT_VERSION,
-                                dataset,
-                                measurements,
-                                player.getEvents(),
-                                CheckResult.EMPTY)
-                        .writeFile(resultFile);
+            try (TagOperationWorkload tagOperations =
+                    hasTagOperations ? new TagOperationWorkload(cluster, dataset, run) : null) {
+                return runScenarios(cluster, endpointClient, dataset, run, tagOperations) ? 0 : 1;
             }
-            BenchmarkResult result = run.checkAnswers().withEvents(player.getEvents());
-            result.writeFile(resultFile);
-            report.printCheck(result.check());
-            return result.check().wrongCount() == 0 ? 0 : 1;
         }
+    }
+
+    /** Returns whether every answer was right. */
+    private boolean runScenarios(
+            TestCluster cluster,
+            OrthantClient endpointClient,
+            Dataset dataset,
+            BenchmarkRun run,
+            @Nullable TagOperationWorkload tagOperations)
+            throws IOException, InterruptedException {
+        PrintWriter output = spec.commandLine().getOut();
+        if (tagOperations != null) {
+            tagOperations.startClients();
+        }
+        ScenarioPlayer player = new ScenarioPlayer(cluster, dataset);
+        TextReport report = new TextReport(output);
+        Path resultFile = workDirectory.resolve("result.json");
+        List<Measurement> measurements = new ArrayList<>();
+        for (int index = 0; index < scenarios.size(); index++) {
+            output.printf("%nscenario %s", scenarios.get(index));
+            Scenario scenario = scenarios.get(index);
+            OrthantClient countClient = scenario == Scenario.ENDPOINT_PAUSE ? endpointClient : cluster.getClient();
+            Measurement measurement = measureScenario(
+                    run, countClient, player, scenario, index == 0 || scenario == Scenario.EXPORTS ? warmUpSeconds : 1);
+            report.printMeasurement(measurement);
+            report.printEvents(measurement, player.getEvents());
+            // A run that is interrupted keeps its samples, with no answer checked.
+            measurements.add(measurement);
+            new BenchmarkResult(
+                            BenchmarkResult.FORMAT_VERSION,
+                            dataset,
+                            measurements,
+                            player.getEvents(),
+                            CheckResult.EMPTY)
+                    .writeFile(resultFile);
+        }
+        boolean areTagsRight = tagOperations == null || tagOperations.checkAnswers(output);
+        BenchmarkResult result = run.checkAnswers().withEvents(player.getEvents());
+        result.writeFile(resultFile);
+        report.printCheck(result.check());
+        return areTagsRight && result.check().wrongCount() == 0;
     }
 
     private Measurement measureScenario(

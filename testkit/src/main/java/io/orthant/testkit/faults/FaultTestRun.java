@@ -53,8 +53,13 @@ public final class FaultTestRun {
         History history = new History();
         IdLayout layout = new IdLayout(options.tokenChunkCount);
         try (OrthantClient client = OrthantClient.builder().urls(urls).build();
-                Caller caller = new Caller(history, urls, options.expectsFailures ? FAULT_TIMEOUT : NORMAL_TIMEOUT);
-                Workloads workloads = new Workloads(caller, history, layout)) {
+                Caller caller = new Caller(
+                        history,
+                        OrthantClient.builder(),
+                        urls,
+                        options.expectsFailures ? FAULT_TIMEOUT : NORMAL_TIMEOUT);
+                ClientThreads threads = new ClientThreads(history)) {
+            Workloads workloads = new Workloads(caller, history, layout, threads);
             if (!client.listTags("token:", null, 1).tags().isEmpty()) {
                 throw new IllegalArgumentException(
                         "expected a cluster on which no fault test has run, but it has token tags");
@@ -65,7 +70,7 @@ public final class FaultTestRun {
                     cluster == null ? null : new FaultInjector(cluster, history, admin, caller, options.seed);
             try {
                 workloads.startThreads(options.duration.plus(MAX_EXTENSION));
-                workloads.startThreads(ADMIN_THREAD_COUNT, Duration.ofMillis(100), admin::runOperation);
+                threads.startThreads(ADMIN_THREAD_COUNT, Duration.ofMillis(100), admin::runOperation);
                 runFaults(options, admin, injector);
                 workloads.finishAndReadAll();
             } catch (RuntimeException exception) {

@@ -3,13 +3,12 @@ package io.orthant.testkit.faults;
 import io.orthant.testkit.cluster.Waits;
 import io.orthant.testkit.history.History;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The client threads of a fault test, from loading the data to the final reads. */
-final class Workloads implements AutoCloseable {
+final class Workloads {
     private static final int WRITER_COUNT = 3;
     private static final int SET_WRITER_COUNT = 2;
     /** Most readers wait for a faulty node at any time, so it takes many to keep observing the healthy ones. */
@@ -18,16 +17,13 @@ final class Workloads implements AutoCloseable {
     private static final Duration MIN_STEP_DELAY = Duration.ofMillis(10);
     private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(90);
 
-    private final History history;
     private final ConstantWorkload constants;
     private final SetWorkload sets;
     private final List<TokenWorkload> tokens;
-    private final List<Thread> threads = new ArrayList<>();
-    private volatile boolean isStopping;
-    private volatile boolean isAborted;
+    private final ClientThreads threads;
 
-    Workloads(Caller caller, History history, IdLayout layout) {
-        this.history = history;
+    Workloads(Caller caller, History history, IdLayout layout, ClientThreads threads) {
+        this.threads = threads;
         constants = new ConstantWorkload(caller);
         sets = new SetWorkload(caller, history);
         tokens = IntStream.range(0, WRITER_COUNT)
@@ -41,50 +37,22 @@ final class Workloads implements AutoCloseable {
         for (TokenWorkload token : tokens) {
             long deadline = System.nanoTime() + FINAL_TIMEOUT.toNanos();
             token.writeNextVersion(() -> System.nanoTime() > deadline);
-            startThreads(1, writeDelay, () -> token.writeNextVersion(() -> isAborted));
-            startThreads(TOKEN_READERS_PER_WRITER, MIN_STEP_DELAY, token::readOnce);
+            threads.startThreads(1, writeDelay, () -> token.writeNextVersion(threads::isAborted));
+            threads.startThreads(TOKEN_READERS_PER_WRITER, MIN_STEP_DELAY, token::readOnce);
         }
-        startThreads(SET_WRITER_COUNT, writeDelay.multipliedBy(SET_WRITER_COUNT), sets::writeRound);
-        startThreads(2, MIN_STEP_DELAY, sets::readOnce);
-        startThreads(2, MIN_STEP_DELAY, constants::readOnce);
-    }
-
-    void startThreads(int threadCount, Duration stepDelay, Runnable step) {
-        for (int index = 0; index < threadCount; index++) {
-            threads.add(Thread.ofPlatform().daemon().start(() -> {
-                while (!isStopping) {
-                    try {
-                        step.run();
-                    } catch (RuntimeException exception) {
-                        history.addViolation("a client failed: " + exception);
-                    }
-                    Waits.sleep(stepDelay);
-                }
-            }));
-        }
+        threads.startThreads(SET_WRITER_COUNT, writeDelay.multipliedBy(SET_WRITER_COUNT), sets::writeRound);
+        threads.startThreads(2, MIN_STEP_DELAY, sets::readOnce);
+        threads.startThreads(2, MIN_STEP_DELAY, constants::readOnce);
     }
 
     /** Lets each request in flight finish, and reads everything once more. */
     void finishAndReadAll() throws InterruptedException {
-        isStopping = true;
-        long deadline = System.nanoTime() + FINAL_TIMEOUT.toNanos();
-        for (Thread thread : threads) {
-            if (!thread.join(Duration.ofNanos(deadline - System.nanoTime()))) {
-                isAborted = true;
-                thread.join();
-            }
-        }
+        threads.stopThreads(FINAL_TIMEOUT);
         Waits.waitUntil(
                 "the final reads succeed",
                 FINAL_TIMEOUT,
                 () -> constants.countUnion()
                         && sets.readFinalState()
                         && tokens.stream().allMatch(TokenWorkload::readFinalState));
-    }
-
-    @Override
-    public void close() {
-        isStopping = true;
-        isAborted = true;
     }
 }
