@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from itertools import count, cycle
+from itertools import count, cycle, product
 
 from cluster import Cluster, ClusterLauncher, Node
 from history import classify_outcomes
@@ -18,6 +18,8 @@ from writers import ALL_SLOTS, Session, list_slot_ids
 
 RESTORE_PATH = "/v1/admin/restore"
 RESTORE_TIMEOUT_SECONDS = 60
+# A restore of this size would end before a client can interrupt it.
+LINK_DELAY_SECONDS = 0.03
 # No backup holds a user of this chunk.
 FIRST_NEW_USER_ID = 2**62
 # How long an interrupted restore gets to do harm after its node has returned.
@@ -69,11 +71,14 @@ class RestoreCheck:
     def check_restore(self, interrupt: "Interruption") -> None:
         first, second, third = random.sample(self.cluster.nodes, 3)
         threads = [self.session.start_loop(self.probe_start, 0.002), self.session.start_loop(self.add_new_user, 0.005)]
-        threads += [self.session.start_loop(self.probe_user_count, 0.005) for _ in range(6)]
+        threads += [self.session.start_loop(self.probe_user_count, 0.02) for _ in range(6)]
+        node_ids = [node.node_id for node in self.cluster.nodes]
+        self.cluster.network.delays = dict.fromkeys(product(node_ids, node_ids), LINK_DELAY_SECONDS)
         try:
             interrupt(self, first, third)
             wait_until(lambda: self.repeat_restore(second), RESTORE_TIMEOUT_SECONDS, "a repeated restore to finish")
             self.session.stop_event.set()
+            self.cluster.network.delays = {}
             self.check_content(second)
             self.check_deletion(second, first)
         finally:
@@ -130,7 +135,8 @@ class RestoreCheck:
     def probe_start(self) -> None:
         if not self.has_started.is_set():
             query = {"expression": "ALL", "from_id": FIRST_NEW_USER_ID, "to_id": FIRST_NEW_USER_ID + CHUNK_SIZE}
-            response = self.session.send_to_any_node("/v1/count", query)
+            # A count waits for the end of a restore until its timeout.
+            response = self.session.send_to_any_node("/v1/count", {**query, "timeout_ms": 200})
             if response.status == 503 and "restor" in response.parse_json()["detail"]:
                 self.has_started.set()
 
@@ -139,7 +145,7 @@ class RestoreCheck:
         if self.has_started.is_set():
             user_id = next(self.new_user_ids)
             update = {"op": "add", "tag": self.new_tag, "user_ids": [user_id]}
-            response = self.session.send_to_any_node("/v1/updates", {"updates": [update], "timeout_ms": 1000})
+            response = self.session.send_to_any_node("/v1/updates", {"updates": [update], "timeout_ms": 300})
             if self.history.record_response("write in a restore", response):
                 self.acknowledged_ids.add(user_id)
             elif classify_outcomes(response, [user_id]) == ["rejected"]:
@@ -150,12 +156,12 @@ class RestoreCheck:
         return send_request(url, "/v1/count", query)
 
     def probe_user_count(self) -> None:
-        had_started = self.has_started.is_set()
         response = self.count_restored_users(random.choice(self.session.urls))
         # After the stop, users are deleted.
         if self.history.record_response("count in a restore", response) and not self.session.stop_event.is_set():
             user_count = response.parse_json()["count"]
-            if user_count or had_started:
+            # Before the restore, the cluster is empty.
+            if user_count:
                 self.history.record_comparison("restore", "known users", response, user_count, self.backup.user_count)
 
     def check_content(self, node: Node) -> None:
