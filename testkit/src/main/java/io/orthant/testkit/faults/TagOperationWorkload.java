@@ -130,7 +130,8 @@ final class TagOperationWorkload implements AutoCloseable {
     private boolean readSharedTag() {
         Caller.Attempt<Long> total = callAnyNode(
                 "count", client -> client.count(SHARED_TAG, QUERY_OPTIONS).count());
-        if (total.value() instanceof Long count) {
+        Long count = total.value();
+        if (count != null) {
             sharedHistory.addRead(total.call(), "the count " + count, slotMask -> getSize(slotMask) == count);
         }
         List<String> expressions = IntStream.range(0, SLOT_COUNT)
@@ -138,7 +139,8 @@ final class TagOperationWorkload implements AutoCloseable {
                 .toList();
         Caller.Attempt<long[]> bySlot = callAnyNode(
                 "counts", client -> client.countAll(expressions, QUERY_OPTIONS).counts());
-        if (bySlot.value() instanceof long[] counts) {
+        long[] counts = bySlot.value();
+        if (counts != null) {
             sharedHistory.addRead(
                     bySlot.call(),
                     "the counts by slot " + Arrays.toString(counts),
@@ -171,7 +173,8 @@ final class TagOperationWorkload implements AutoCloseable {
 
     private Caller.Attempt<Long> expectCount(String operation, long expected, Function<OrthantClient, Long> request) {
         Caller.Attempt<Long> attempt = callAnyNode(operation, request);
-        if (attempt.value() instanceof Long count) {
+        Long count = attempt.value();
+        if (count != null) {
             history.addEvent(new Event.InvariantRead(attempt.call(), operation, expected, count));
         }
         return attempt;
