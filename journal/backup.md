@@ -14,7 +14,7 @@ writes the file.
 A paused node can resume after its file was restored by another node and after clients have started to write. Its
 additions would then undo their removals. Timeouts only make that unlikely. So each file is restored under one producer
 ID, with the batch's number as the sequence, by every attempt; the ranges drop whatever the late worker sends. The same
-sequences let a repeated restore skip what is done.
+sequences let a repeated restore skip what is done. This did not stop a second restore, and was [replaced](restore-fence.md).
 
 ## Checking a restore
 
