@@ -1,9 +1,11 @@
 """Local clusters of `orthant server` processes."""
 
+import hashlib
 import os
 import re
 import ssl
 import subprocess
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -48,6 +50,12 @@ class Node:
             self.process.wait()
             self.process = None
 
+    def delete_shared_memory(self) -> None:
+        """Frees the node's file in /dev/shm, as a reboot does."""
+        digest = hashlib.md5(os.fsencode(self.data_directory.absolute()), usedforsecurity=False).digest()
+        for file in Path("/dev/shm").glob(f"orthant-*-{uuid.UUID(bytes=digest, version=3)}-*"):
+            file.unlink()
+
 
 class Cluster:
     def __init__(self, program: Path, work_directory: Path, node_count: int, base_port: int, uses_tmpfs: bool) -> None:
@@ -87,6 +95,7 @@ class Cluster:
     def stop_nodes(self) -> None:
         for node in self.nodes:
             node.kill_process()
+            node.delete_shared_memory()
             if node.volume.is_mount():
                 subprocess.run(["umount", node.volume], check=True)
 

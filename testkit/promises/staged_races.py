@@ -115,6 +115,7 @@ class StagedRaces:
             path.write_bytes(content)
         shutil.rmtree(restored.data_directory)
         snapshot.rename(restored.data_directory)
+        restored.delete_shared_memory()
         restored.start_process()
         self.count_without_leader(leader, laggard, 4)
 
@@ -134,6 +135,7 @@ class StagedRaces:
         leader.kill_process()
         for path in damaged.data_directory.glob(LOG_FILES):
             path.write_bytes(contents.get(path, b""))
+        damaged.delete_shared_memory()
         damaged.start_process()
         laggard.start_process()
         self.count_without_leader(leader, laggard, 3)

@@ -136,6 +136,15 @@ public final class TestCluster implements AutoCloseable {
         return client;
     }
 
+    /** Returns a client that uses only this node and never retries. The caller closes it. */
+    public OrthantClient connectToNode(String nodeId) throws IOException {
+        return cluster.createClientBuilder()
+                .urls(getUrl(nodeId))
+                .discovery(false)
+                .retries(false)
+                .build();
+    }
+
     public LocalCluster getLauncher() {
         return cluster;
     }
@@ -205,11 +214,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns true once a count succeeds through the node, or false once its process has exited. */
     public boolean awaitReadinessOrExit(String nodeId) {
-        try (OrthantClient direct = cluster.createClientBuilder()
-                .urls(getUrl(nodeId))
-                .discovery(false)
-                .retries(false)
-                .build()) {
+        try (OrthantClient direct = connectToNode(nodeId)) {
             Waits.waitUntil(
                     nodeId + " serves a count", RECOVERY_TIMEOUT, () -> !isRunning(nodeId) || direct.count("ALL") >= 0);
             return isRunning(nodeId);

@@ -30,7 +30,7 @@ class RollbackInPlaceTest {
     @Test
     void oldBytesInTheSameFilesGiveAnErrorUntilTheWritesAreBack() throws IOException {
         try (TestCluster cluster = TestCluster.builder(directory).start();
-                OrthantClient client = connectTo(cluster, "n2")) {
+                OrthantClient client = cluster.connectToNode("n2")) {
             addUsers(cluster, 0);
             cluster.awaitReplication();
             cluster.killNode("n3");
@@ -59,7 +59,7 @@ class RollbackInPlaceTest {
             cluster.resumeNode("n1");
             cluster.awaitReplication();
             for (String nodeId : cluster.getNodeIds()) {
-                try (OrthantClient direct = connectTo(cluster, nodeId)) {
+                try (OrthantClient direct = cluster.connectToNode(nodeId)) {
                     assertThat(direct.count("a")).isEqualTo(200);
                 }
             }
@@ -79,14 +79,5 @@ class RollbackInPlaceTest {
         cluster.getClient()
                 .update(List.of(
                         Update.add("a", LongStream.range(firstId, firstId + 100).toArray())));
-    }
-
-    private static OrthantClient connectTo(TestCluster cluster, String nodeId) throws IOException {
-        return cluster.getLauncher()
-                .createClientBuilder()
-                .urls(cluster.getUrl(nodeId))
-                .discovery(false)
-                .retries(false)
-                .build();
     }
 }

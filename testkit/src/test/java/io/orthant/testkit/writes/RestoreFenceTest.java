@@ -84,7 +84,7 @@ class RestoreFenceTest {
         replaceFileWithPipe();
         CompletableFuture<BackupSummary> restore = startRestore("n1");
         try (OutputStream pipe = awaitPipeReader();
-                OrthantClient client = connectToNode("n3")) {
+                OrthantClient client = cluster.connectToNode("n3")) {
             assertThatThrownBy(() -> client.update(List.of(Update.add("a", 7)))).hasMessageContaining(REFUSAL);
             pipe.write(lastFileContent);
         }
@@ -97,7 +97,7 @@ class RestoreFenceTest {
     void nodeThatMissedAnInterruptedRestoreRefusesRequests() throws Exception {
         cluster.getNetwork().isolateNode("n3", List.of("n1", "n2"));
         interruptRestore();
-        try (OrthantClient client = connectToNode("n3")) {
+        try (OrthantClient client = cluster.connectToNode("n3")) {
             assertThatThrownBy(() -> client.count("ALL")).hasMessageContaining("range_unavailable");
             cluster.getNetwork().healAll();
             Throwable failure;
@@ -122,7 +122,7 @@ class RestoreFenceTest {
         cluster.getNodeIds().forEach(cluster::killNode);
         cluster.getNodeIds().forEach(cluster::startNode);
         cluster.getLauncher().awaitServing();
-        try (OrthantClient direct = connectToNode("n2")) {
+        try (OrthantClient direct = cluster.connectToNode("n2")) {
             assertThatThrownBy(() -> direct.update(List.of(Update.add("a", 7)))).hasMessageContaining(REFUSAL);
         }
 
@@ -162,7 +162,7 @@ class RestoreFenceTest {
     }
 
     private static CompletableFuture<BackupSummary> startRestore(String nodeId) throws IOException {
-        OrthantClient client = connectToNode(nodeId);
+        OrthantClient client = cluster.connectToNode(nodeId);
         return client.postAsync(
                         "/v1/admin/restore", Map.of("name", "first"), BackupSummary.class, Duration.ofMinutes(1))
                 .whenCompleteAsync((_, _) -> client.close());
@@ -172,14 +172,5 @@ class RestoreFenceTest {
         return cluster.getClient()
                 .post("/v1/admin/restore/abandon", Map.of(), Map.class)
                 .get("outcome");
-    }
-
-    private static OrthantClient connectToNode(String nodeId) throws IOException {
-        return cluster.getLauncher()
-                .createClientBuilder()
-                .urls(cluster.getUrl(nodeId))
-                .discovery(false)
-                .retries(false)
-                .build();
     }
 }
