@@ -9,6 +9,7 @@ import io.orthant.bitmap.kernel.Scratch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,15 +89,20 @@ public final class RangeStore {
         }
     }
 
-    /** Like {@link #stageUpdates} for additions, but skips the members of the staged copies that {@code listMasks} names for a tag. */
-    public void stageAdditions(UpdateBatch batch, Function<String, List<String>> listMasks) {
+    /**
+     * Adds the IDs of each update to the staged copy that {@code getCopyName} returns for its tag, except for the members of the
+     * staged copies that {@code listMasks} returns.
+     */
+    public void stageAdditions(
+            UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
         try (DeltaWriter writer = new DeltaWriter(version)) {
             for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
                 List<TagKey> maskKeys = listMasks.apply(update.getTag()).stream()
                         .map(mask -> TagKey.of(mask).toStagedKey())
                         .filter(version::hasTag)
                         .toList();
-                writer.addUnmaskedMembers(TagKey.of(update.getTag()).toStagedKey(), update.getIds(), maskKeys);
+                writer.addUnmaskedMembers(
+                        TagKey.of(getCopyName.apply(update.getTag())).toStagedKey(), update.getIds(), maskKeys);
             }
             version = writer.finish();
         }
@@ -111,9 +117,8 @@ public final class RangeStore {
         return countMembers(version, TagKey.of(tag).toStagedKey());
     }
 
-    /** Replaces each of {@code targets} with its staged copy, whose members become known, or drops it if it has none. */
-    public void switchToStaged(TagSet targets) {
-        version = StagedTags.switchTags(version, targets);
+    public void switchToStaged(TagSwitch tagSwitch) {
+        version = StagedTags.switchTags(version, tagSwitch);
     }
 
     public void discardStaged(TagSet targets) {

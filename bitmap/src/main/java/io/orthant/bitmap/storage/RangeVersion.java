@@ -1,7 +1,6 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.kernel.Scratch;
 import java.lang.ref.Reference;
 import java.util.Arrays;
@@ -68,12 +67,12 @@ public final class RangeVersion {
     }
 
     /** Returns the version that {@link RangeStore#switchToStaged} would produce. It copies the staged tags. */
-    public RangeVersion withSwitchedTags(List<TagSet> targetSets) {
+    public RangeVersion withSwitchedTags(List<TagSwitch> switches) {
         Layer[] extended = Arrays.copyOf(layers, layers.length + 1);
         extended[layers.length] = new Delta(getTopDelta().getPosition());
         RangeVersion version = new RangeVersion(interval, extended);
-        for (TagSet targets : targetSets) {
-            version = StagedTags.switchTags(version, targets);
+        for (TagSwitch tagSwitch : switches) {
+            version = StagedTags.switchTags(version, tagSwitch);
         }
         return version;
     }

@@ -10,18 +10,19 @@ import java.util.stream.Stream;
 final class StagedTags {
     private StagedTags() {}
 
-    /** See {@link RangeStore#switchToStaged}. */
-    static RangeVersion switchTags(RangeVersion version, TagSet targets) {
+    static RangeVersion switchTags(RangeVersion version, TagSwitch tagSwitch) {
+        TagSet targets = tagSwitch.targets();
         try (DeltaWriter writer = new DeltaWriter(version)) {
+            IdSet newUsers =
+                    writer.readMembers(TagKey.of(tagSwitch.newUsersTag()).toStagedKey());
+            writer.addKnownUsers(newUsers.openCursor(), false);
             for (TagKey key : listKeys(version, targets, UnaryOperator.identity())) {
                 if (!version.hasTag(key.toStagedKey())) {
                     writer.dropTag(key);
                 }
             }
             for (TagKey stagedKey : listKeys(version, targets, TagKey::toStagedKey)) {
-                IdSet members = writer.readMembers(stagedKey);
-                writer.replaceTag(stagedKey.toLiveKey(), members);
-                writer.addKnownUsers(members.openCursor(), false);
+                writer.replaceTag(stagedKey.toLiveKey(), writer.readMembers(stagedKey));
                 writer.dropTag(stagedKey);
             }
             return writer.finish();

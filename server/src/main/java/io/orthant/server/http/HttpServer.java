@@ -107,7 +107,8 @@ public final class HttpServer implements AutoCloseable {
             NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
         return Stream.of(
                         new QueryEndpoints(services.queries(), services.writes(), services.view()).listEndpoints(),
-                        new WriteEndpoints(services.writes(), services.queries(), services.importer()).listEndpoints(),
+                        new WriteEndpoints(services.writes(), services.tagOperations(), services.importer())
+                                .listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
                         new TokenEndpoints(tokens).listEndpoints(),
                         BackupEndpoints.listEndpoints(services.backups()),

@@ -2,6 +2,7 @@ package io.orthant.server.http;
 
 import io.orthant.server.backup.BackupCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.ingest.Importer;
 import io.orthant.server.placement.ClusterAdmin;
@@ -13,5 +14,6 @@ public record NodeServices(
         ClusterAdmin admin,
         QueryCoordinator queries,
         WriteCoordinator writes,
+        TagCoordinator tagOperations,
         Importer importer,
         BackupCoordinator backups) {}

@@ -1,6 +1,6 @@
 package io.orthant.server.ingest;
 
-import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
@@ -29,6 +29,11 @@ final class BatchSender {
 
     private static final long OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** Makes the updates of one batch durable. */
+    interface BatchWriter {
+        CompletableFuture<Void> writeBatch(UpdateBatch updates, WriteOptions options);
+    }
+
     private record Pending(ImportBatch batch, CompletableFuture<Void> acknowledgement) {}
 
     private final WriteCoordinator writes;
@@ -54,7 +59,11 @@ final class BatchSender {
         this.options = options;
     }
 
-    void sendBatch(ImportBatch batch, IdInterval interval) {
+    void sendBatch(ImportBatch batch) {
+        sendBatch(batch, writes::update);
+    }
+
+    void sendBatch(ImportBatch batch, BatchWriter writer) {
         while (pendingBatches.size() >= MAX_IN_FLIGHT_COUNT
                 || getPendingBytes() >= MAX_IN_FLIGHT_BYTES
                 || (!pendingBatches.isEmpty()
@@ -67,7 +76,7 @@ final class BatchSender {
                 batch,
                 submitBatch(
                         batch,
-                        interval,
+                        writer,
                         write,
                         loop.getNanoTime() + write.timeout().toNanos())));
     }
@@ -93,6 +102,11 @@ final class BatchSender {
                 : List.of(new FailedRange(0, null, FailedRange.Outcome.UNKNOWN));
     }
 
+    /** Returns whether the batches take effect together at the end, so that an error already describes the whole import. */
+    boolean isAtomic() {
+        return options.replaces();
+    }
+
     /** Lets the batches in flight end, so that none is still being retried when the client repeats the import. */
     String describeProgress() {
         try {
@@ -100,7 +114,7 @@ final class BatchSender {
         } catch (OrthantException e) {
             // The caller reports the first failure, and the progress ends before it.
         }
-        if (sentCount == 0) {
+        if (sentCount == 0 || isAtomic()) {
             return "nothing was imported";
         }
         return (durablePosition == null
@@ -132,35 +146,38 @@ final class BatchSender {
 
     /**
      * A producer has one request in flight per range, so the batches in flight take turns among a few. Equal input gives equal
-     * batches, so a later attempt passes each earlier sequence in every range where that could still apply. The batches of a
-     * replacement depend on the range bounds, but each range gets only one.
+     * batches, so a later attempt passes each earlier sequence in every range where that could still apply.
      */
-    private WriteOptions createWriteOptions(long batchIndex) {
+    WriteOptions createWriteOptions(long batchIndex) {
         WriteOptions write = options.write();
-        long index = options.replaces() ? 0 : batchIndex;
         return write.producerId() == null
                 ? write
                 : new WriteOptions(
-                        write.producerId() + "/import-" + index % MAX_IN_FLIGHT_COUNT,
-                        (write.sequence() << Integer.SIZE) + index,
+                        write.producerId() + "/import-" + batchIndex % MAX_IN_FLIGHT_COUNT,
+                        (write.sequence() << Integer.SIZE) + batchIndex,
                         write.timeout());
+    }
+
+    /** Fails once the client has disconnected: it may have repeated the import, and this copy would undo later writes. */
+    CompletableFuture<Void> checkConnection() {
+        return options.isAbandoned().getAsBoolean()
+                ? CompletableFuture.failedFuture(new OrthantException(ErrorCode.TRANSPORT, "the client disconnected"))
+                : CompletableFuture.allOf();
     }
 
     /** Repeats a batch that was refused as a whole; the coordinator retries everything else itself. */
     private CompletableFuture<Void> submitBatch(
-            ImportBatch batch, IdInterval interval, WriteOptions write, long deadlineNanos) {
-        // The client may have repeated the import elsewhere, and this copy would undo the writes that followed.
-        if (options.isAbandoned().getAsBoolean()) {
-            return CompletableFuture.failedFuture(new OrthantException(ErrorCode.TRANSPORT, "the client disconnected"));
-        }
-        return writes.update(batch.updates(), interval, write).exceptionallyCompose(failure -> {
-            if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
-                    || loop.getNanoTime() - deadlineNanos >= 0) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            CompletableFuture<Void> pause = new CompletableFuture<>();
-            loop.execute(() -> loop.schedule(OVERLOAD_PAUSE_NANOS, () -> pause.complete(null)));
-            return pause.thenCompose(_ -> submitBatch(batch, interval, write, deadlineNanos));
-        });
+            ImportBatch batch, BatchWriter writer, WriteOptions write, long deadlineNanos) {
+        return checkConnection()
+                .thenCompose(_ -> writer.writeBatch(batch.updates(), write))
+                .exceptionallyCompose(failure -> {
+                    if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
+                            || loop.getNanoTime() - deadlineNanos >= 0) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    CompletableFuture<Void> pause = new CompletableFuture<>();
+                    loop.execute(() -> loop.schedule(OVERLOAD_PAUSE_NANOS, () -> pause.complete(null)));
+                    return pause.thenCompose(_ -> submitBatch(batch, writer, write, deadlineNanos));
+                });
     }
 }

@@ -8,6 +8,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportResponse;
 import io.orthant.server.coordinator.read.BulkPacer;
+import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.runtime.Environment;
@@ -22,7 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +46,17 @@ public final class Importer {
     private final AtomicLong nextImportId = new AtomicLong();
 
     /** Deletes the temporary files that a crash left behind. */
-    public Importer(Environment environment, WriteCoordinator writes, BulkPacer pacer, ClusterAdmin admin) {
+    public Importer(
+            Environment environment,
+            WriteCoordinator writes,
+            TagCoordinator tagOperations,
+            BulkPacer pacer,
+            ClusterAdmin admin) {
         this.pacer = pacer;
         this.environment = environment;
         this.writes = writes;
         this.admin = admin;
-        replaceContext = new TagReplacer.Context(writes, admin, new ReentrantLock(), environment.heapBytes());
+        replaceContext = new TagReplacer.Context(writes, tagOperations, admin, environment.heapBytes());
         permits = new Semaphore(Math.clamp(environment.heapBytes() / HEAP_DIVISOR / BYTES_PER_IMPORT, 1, 32), true);
         try {
             for (String name : environment.disk().listFiles(BatchSpool.FILE_PREFIX)) {
@@ -74,8 +79,7 @@ public final class Importer {
         try {
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
-                List<String> ignoredColumns =
-                        readBody(countedBody, options, tag, batch -> sender.sendBatch(batch, IdInterval.ALL));
+                List<String> ignoredColumns = readBody(countedBody, options, tag, sender::sendBatch);
                 return new ImportResponse(sender.finishImport(), ignoredColumns);
             }
             try (TagReplacer replacer = new TagReplacer(
@@ -181,6 +185,9 @@ public final class Importer {
 
     /** The coordinator's error speaks of one batch: "nothing was applied" or "the rest is durable" may not hold for all. */
     private static OrthantException translateWriteError(OrthantException error, BatchSender sender) {
+        if (sender.isAtomic()) {
+            return error;
+        }
         boolean isUnavailable = error.getCode() == ErrorCode.RANGE_UNAVAILABLE;
         String location = error.getFailedRanges().stream()
                 .findFirst()

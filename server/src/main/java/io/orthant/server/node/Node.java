@@ -152,8 +152,12 @@ public final class Node implements AutoCloseable {
                 core.getQueries(),
                 core.getWrites(),
                 options.backupDirectory());
-        Importer importer =
-                new Importer(environment, core.getWrites(), core.getQueries().getBulkPacer(), core.getAdmin());
+        Importer importer = new Importer(
+                environment,
+                core.getWrites(),
+                core.getTagOperations(),
+                core.getQueries().getBulkPacer(),
+                core.getAdmin());
         transport.listen(addresses.nodeBind());
         loop.execute(() -> {
             core.start();
@@ -171,7 +175,13 @@ public final class Node implements AutoCloseable {
                 metrics,
                 security,
                 new NodeServices(
-                        core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), importer, backups)));
+                        core.getView(),
+                        core.getAdmin(),
+                        core.getQueries(),
+                        core.getWrites(),
+                        core.getTagOperations(),
+                        importer,
+                        backups)));
         registerProcessMetrics(metrics, disk, options.dataDirectory());
         LOG.info(
                 "Node {} listens for clients at {} and for nodes at {}",

@@ -2,6 +2,7 @@ package io.orthant.server.node;
 
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
@@ -28,6 +29,7 @@ public final class NodeCore {
     private final Placement placement;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
+    private final TagCoordinator tagOperations;
 
     public NodeCore(Environment environment, Transport transport, Options options) {
         replicas = new ReplicaHost(environment, transport, options.acceptsDataLoss());
@@ -44,6 +46,7 @@ public final class NodeCore {
             queries = new QueryCoordinator(environment, transport, replicas, view);
             writes = new WriteCoordinator(environment, transport, replicas, view);
         }
+        tagOperations = new TagCoordinator(environment, replicas, queries, writes);
     }
 
     /** Only the event loop may call it. */
@@ -53,6 +56,7 @@ public final class NodeCore {
         replicas.start();
         queries.start();
         writes.start();
+        tagOperations.start();
     }
 
     public LocalReplicas getReplicas() {
@@ -73,5 +77,9 @@ public final class NodeCore {
 
     public WriteCoordinator getWrites() {
         return writes;
+    }
+
+    public TagCoordinator getTagOperations() {
+        return tagOperations;
     }
 }

@@ -1,7 +1,6 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.storage.CorruptSegmentException;
-import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,13 +55,13 @@ final class IntegrityChecker {
         });
     }
 
-    void computeDigest(Replica replica, long index, RangeVersion version) {
+    void computeDigest(Replica replica, long index, LongSupplier digestFunction) {
         if (runningDigestCount >= MAX_RUNNING_DIGEST_COUNT) {
             return;
         }
         runningDigestCount++;
         environment.workers().execute(Priority.BACKGROUND, () -> {
-            long digest = version.computeDigest();
+            long digest = digestFunction.getAsLong();
             environment.loop().execute(() -> {
                 runningDigestCount--;
                 DigestReport report = new DigestReport(

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.server.replica.tags.TagStep;
 import org.jspecify.annotations.Nullable;
 
 /** A change that a client can propose to a range. */
@@ -17,7 +18,7 @@ public sealed interface Operation {
         }
     }
 
-    /** Replaces the members of {@code tag} with the result of {@code expression}; unknown tags read as empty. */
+    /** Replaces the members of {@code tag} with the result of {@code expression}; unknown tags read as empty. Only logs of format 1 hold it. */
     record SaveTag(String tag, String expression) implements Operation {}
 
     /** Sets a metadata value of the system range, or removes it if {@code value} is null. */
@@ -34,6 +35,29 @@ public sealed interface Operation {
         public Operation withBatch(byte[] newBatch) {
             return new Restore(epoch, new RestoreStep.Load(newBatch));
         }
+    }
+
+    /** A step of a save, replace or drop. */
+    record ChangeTags(TagStep step) implements Operation {
+        @Override
+        public byte @Nullable [] findBatch() {
+            return step instanceof TagStep.StageMembers members ? members.batch() : null;
+        }
+
+        @Override
+        public Operation withBatch(byte[] newBatch) {
+            return new ChangeTags(new TagStep.StageMembers(((TagStep.StageMembers) step).operationId(), newBatch));
+        }
+
+        @Override
+        public boolean recordsProducer() {
+            return step instanceof TagStep.Stage || step instanceof TagStep.StageMembers;
+        }
+    }
+
+    /** Returns whether the range checks and records the producer's sequence. */
+    default boolean recordsProducer() {
+        return !(this instanceof Restore);
     }
 
     /** Returns the encoded {@code UpdateBatch} of this operation, or null if every range gets the whole operation. */

@@ -5,6 +5,8 @@ import io.orthant.raft.Configuration;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.LocalReplica.WriteCallback;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -54,7 +56,7 @@ final class Proposer {
         int maxProducerCount = ProducerTable.getMaxProducerCount(write);
         Outcome producerRefusal = memory.admitsNewProducer(maxProducerCount)
                         || write.operation() instanceof Operation.PutMetadata
-                        || write.operation() instanceof Operation.Restore
+                        || !write.operation().recordsProducer()
                 ? null
                 : replica.getApplier().checkKnownProducer(write.producerId());
 
@@ -70,7 +72,7 @@ final class Proposer {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
             propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
-            if (write.operation() instanceof Operation.SaveTag) {
+            if (isSave(write.operation())) {
                 lastSaveIndex = replica.getRaft().getLog().getLastIndex();
             }
         }
@@ -144,9 +146,6 @@ final class Proposer {
     }
 
     private boolean tryReserveMemory(Write write) {
-        if (write.operation() instanceof Operation.PutMetadata) {
-            return true;
-        }
         byte[] batch = write.operation().findBatch();
         if (batch != null) {
             RaftLog log = replica.getRaft().getLog();
@@ -154,11 +153,16 @@ final class Proposer {
             return unappliedBytes <= memory.getUnappliedLimit() * (batch.length > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
                     && memory.tryReserve(batch.length);
         }
-        if (write.operation() instanceof Operation.Restore) {
+        if (!isSave(write.operation())) {
             return true;
         }
         // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
         return lastSaveIndex <= replica.getAppliedIndex() && memory.tryReserve(1, true);
+    }
+
+    private static boolean isSave(Operation operation) {
+        return operation instanceof Operation.ChangeTags(TagStep.Stage stage)
+                && stage.operation() instanceof TagOperation.Save;
     }
 
     private long takeElapsedMillis() {

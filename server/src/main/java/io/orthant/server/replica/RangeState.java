@@ -11,11 +11,14 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagStep;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a range. One thread at a time uses it; its result depends only on the entries. */
@@ -26,7 +29,7 @@ final class RangeState {
 
         record SplitOff(RangeState rightHalf) implements Result {}
 
-        record DigestDue(RangeVersion version) implements Result {}
+        record DigestDue(LongSupplier digest) implements Result {}
     }
 
     private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
@@ -34,7 +37,9 @@ final class RangeState {
 
     private final ProducerTable producers;
     private final WriteSampler writeSampler = new WriteSampler();
+    private final TagRegistrar registrar;
     private RangeStore store;
+    private TagStager stager;
     private RangeDescriptor descriptor;
     private Map<String, String> metadata;
     private long index;
@@ -44,7 +49,11 @@ final class RangeState {
         this.store = store;
         producers = new ProducerTable(image.producers(), image.clockMillis());
         descriptor = image.descriptor();
-        metadata = Collections.unmodifiableMap(new TreeMap<>(image.metadata()));
+        Map<String, String> entries = new TreeMap<>(image.metadata());
+        TagImage tags = TagImage.takeFrom(entries);
+        stager = new TagStager(tags.versions(), store);
+        registrar = new TagRegistrar(tags.registry(), producers);
+        metadata = Collections.unmodifiableMap(entries);
         index = image.index();
         term = image.term();
     }
@@ -76,6 +85,9 @@ final class RangeState {
             UpdateBatch.Cursor cursor = UpdateBatch.wrap(update.batch()).openCursor();
             return cursor.next() && cursor.getKind() == UpdateBatch.Kind.DELETE_USERS;
         }
+        if (applyWrite.write().operation() instanceof Operation.ChangeTags(TagStep step)) {
+            return step instanceof TagStep.Stage || step instanceof TagStep.Resolve;
+        }
         return applyWrite.write().operation() instanceof Operation.SaveTag;
     }
 
@@ -92,7 +104,8 @@ final class RangeState {
     }
 
     ReadView createView() {
-        return new ReadView(descriptor, index, 0, store.getVersion(), metadata);
+        return new ReadView(
+                descriptor, index, 0, store.getVersion(), metadata, stager.getVersions(), registrar.getRegistry());
     }
 
     /** Returns the image without files, which a checkpoint of the store adds. */
@@ -114,7 +127,11 @@ final class RangeState {
                 producers.advanceClock(elapsedMillis);
                 yield DONE;
             }
-            case Command.CompareDigests() -> new Result.DigestDue(store.getVersion());
+            case Command.CompareDigests() -> {
+                RangeVersion version = store.getVersion();
+                TagImage tags = createTagImage(descriptor);
+                yield new Result.DigestDue(() -> version.computeDigest() + tags.computeDigest());
+            }
         };
     }
 
@@ -131,6 +148,9 @@ final class RangeState {
         if (RestoreFence.isClosed(metadata)) {
             return new Result.Completed(Outcome.FENCED, 0);
         }
+        if (write.operation() instanceof Operation.ChangeTags change && !change.recordsProducer()) {
+            return applyTagStep(change.step(), false);
+        }
         int order = producers.compareSequence(write.producerId(), write.sequence());
         if (order < 0) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
@@ -138,25 +158,39 @@ final class RangeState {
         if (!producers.recordSequence(write.producerId(), write.sequence(), command.maxProducerCount())) {
             return new Result.Completed(Outcome.PRODUCER_LIMIT, 0);
         }
+        if (write.operation() instanceof Operation.ChangeTags(TagStep step)) {
+            return applyTagStep(step, order == 0);
+        }
         if (order > 0) {
             applyOperation(write.operation());
         }
-        // Counted anew for a duplicate too: a remembered count would be wrong after a split.
-        return write.operation() instanceof Operation.SaveTag save
-                ? new Result.Completed(Outcome.DONE, countUsers(new Expression.Tag(save.tag())))
-                : DONE;
+        return DONE;
+    }
+
+    private Result applyTagStep(TagStep step, boolean isDuplicate) {
+        long reply = 0;
+        switch (step) {
+            case TagStep.RegistryStep registryStep -> reply = registrar.applyStep(registryStep);
+            // The retry of an aborted request repeats its sequence under a new operation ID.
+            case TagStep.Stage stage -> reply = stager.stageOperation(stage);
+            case TagStep.StageMembers members when !isDuplicate -> stager.stageMembers(members);
+            case TagStep.StageMembers _ -> {}
+            case TagStep.Resolve resolve -> stager.resolveOperation(resolve);
+        }
+        return new Result.Completed(Outcome.DONE, reply);
     }
 
     private void applyOperation(Operation operation) {
         switch (operation) {
             case Operation.Update(byte[] bytes) -> {
                 UpdateBatch batch = UpdateBatch.wrap(bytes);
-                store.apply(batch);
+                stager.applyUpdates(batch);
                 writeSampler.recordBatch(batch);
             }
             case Operation.SaveTag(String tag, String expression) ->
                 store.saveTag(tag, Plan.compile(ExpressionParser.parse(expression)));
-            case Operation.Restore _ -> throw new IllegalArgumentException("a restore step has no sequence");
+            case Operation.Restore _, Operation.ChangeTags _ ->
+                throw new IllegalArgumentException(operation + " is a step, not a whole operation");
             case Operation.PutMetadata put -> {
                 Map<String, String> changed = new TreeMap<>(metadata);
                 changed.compute(put.key(), (_, _) -> put.value());
@@ -176,6 +210,7 @@ final class RangeState {
         RestoreFence next = fence.applyStep(epoch, step);
         if (fence.discardsData(next)) {
             store = RangeStore.open(descriptor.interval(), List.of());
+            stager = new TagStager(stager.getVersions(), store);
         }
         if (step instanceof RestoreStep.Load(byte[] batch)) {
             store.apply(UpdateBatch.wrap(batch));
@@ -185,7 +220,10 @@ final class RangeState {
     }
 
     private boolean hasData() {
-        return store.getVersion().hasTagWithPrefix("") || countUsers(new Expression.All()) > 0;
+        return !stager.getVersions().staged().isEmpty()
+                || !registrar.getRegistry().openOperations().isEmpty()
+                || store.getVersion().hasTagWithPrefix("")
+                || countUsers(new Expression.All()) > 0;
     }
 
     private long countUsers(Expression expression) {
@@ -209,7 +247,12 @@ final class RangeState {
                 imageDescriptor,
                 producers.getClockMillis(),
                 producers.getProducers(),
-                metadata,
+                createTagImage(imageDescriptor).addTo(metadata),
                 List.of());
+    }
+
+    private TagImage createTagImage(RangeDescriptor imageDescriptor) {
+        boolean isFirstRange = imageDescriptor.interval().contains(0);
+        return new TagImage(stager.getVersions(), isFirstRange ? registrar.getRegistry() : TagOperationRegistry.EMPTY);
     }
 }

@@ -1,6 +1,13 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagSwitch;
+import io.orthant.server.replica.tags.TagChange;
+import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagVersions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,10 +15,43 @@ import java.util.Map;
  *
  * @param leaderTerm the term that the replica leads, if it has applied an entry of that term; otherwise 0
  * @param metadata empty except in the system range
+ * @param tagRegistry empty except in the first range
  */
 public record ReadView(
         RangeDescriptor descriptor,
         long appliedIndex,
         long leaderTerm,
         RangeVersion data,
-        Map<String, String> metadata) {}
+        Map<String, String> metadata,
+        TagVersions tagVersions,
+        TagOperationRegistry tagRegistry) {
+
+    /**
+     * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. It copies
+     * their tags, so the event loop must not call it.
+     */
+    public ReadView withCommitted(Collection<Long> committedIds) {
+        TagVersions versions = tagVersions;
+        List<TagSwitch> switches = new ArrayList<>();
+        for (TagChange change : tagVersions.staged()) {
+            if (committedIds.contains(change.operationId())) {
+                versions = versions.withSwitched(change);
+                switches.add(change.toSwitch());
+            }
+        }
+        return switches.isEmpty()
+                ? this
+                : new ReadView(
+                        descriptor,
+                        appliedIndex,
+                        leaderTerm,
+                        data.withSwitchedTags(switches),
+                        metadata,
+                        versions,
+                        tagRegistry);
+    }
+
+    ReadView withLeaderTerm(long term) {
+        return new ReadView(descriptor, appliedIndex, term, data, metadata, tagVersions, tagRegistry);
+    }
+}

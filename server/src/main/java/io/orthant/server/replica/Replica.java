@@ -1,7 +1,6 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Entry;
 import io.orthant.raft.HardState;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
@@ -183,9 +183,7 @@ final class Replica implements LocalReplica {
     @Override
     public ReadView getView() {
         ReadView view = applier.getView();
-        return hasAppliedOwnTerm()
-                ? new ReadView(view.descriptor(), view.appliedIndex(), raft.getTerm(), view.data(), view.metadata())
-                : view;
+        return hasAppliedOwnTerm() ? view.withLeaderTerm(raft.getTerm()) : view;
     }
 
     @Override
@@ -385,8 +383,8 @@ final class Replica implements LocalReplica {
         if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
             evaluationNanos.reset();
             host.createRightHalf(this, index, rightHalf);
-        } else if (result instanceof RangeState.Result.DigestDue(RangeVersion version) && index > openedIndex) {
-            host.compareDigests(this, index, version);
+        } else if (result instanceof RangeState.Result.DigestDue(LongSupplier digest) && index > openedIndex) {
+            host.compareDigests(this, index, digest);
         }
     }
 

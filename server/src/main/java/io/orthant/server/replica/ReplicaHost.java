@@ -2,7 +2,6 @@ package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.storage.CorruptSegmentException;
-import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.HardState;
 import io.orthant.raft.Leader;
@@ -34,6 +33,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -212,8 +212,8 @@ public final class ReplicaHost implements LocalReplicas {
         snapshotSender.handleNewImage(replica);
     }
 
-    void compareDigests(Replica replica, long index, RangeVersion version) {
-        integrityChecker.computeDigest(replica, index, version);
+    void compareDigests(Replica replica, long index, LongSupplier digest) {
+        integrityChecker.computeDigest(replica, index, digest);
     }
 
     /** Returns whether a replica or a tombstone of another range starts inside the bounds of {@code descriptor}. */

@@ -28,6 +28,7 @@ class FormatVersionTest {
         int version = (int) readConstant("wal.LogFormat", "VERSION");
         assertSchemaIsPinned("log", version, new RecordCodec(LogRecords.TYPES));
         assertSchemaIsPinned("log-command", version, new RecordCodec(Command.TYPES));
+        assertSchemaIsPinned("log-tags", version, (RecordCodec) readConstant("replica.TagImage", "CODEC"));
     }
 
     @Test

@@ -7,6 +7,8 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedProcess;
 import java.io.ByteArrayOutputStream;
@@ -385,7 +387,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
     @Test
     void rangeHasOneUnappliedSaveAtATime() {
         addUsers(0, 10);
-        Operation save = new Operation.SaveTag("b", "a");
+        Operation save = new Operation.ChangeTags(new TagStep.Stage(1, TagOperation.Save.parse("b", "a")));
         CompletableFuture<Outcome> first = startProposal("n1", new Write(IdInterval.ALL, "first", 1, save));
         Write second = new Write(IdInterval.ALL, "second", 1, save);
         assertThat(startProposal("n1", second)).isCompletedWithValue(Outcome.BUSY);

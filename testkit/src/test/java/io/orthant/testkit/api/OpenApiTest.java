@@ -67,7 +67,14 @@ class OpenApiTest {
                 core.getWrites(),
                 null);
         return HttpServer.listEndpoints(
-                new NodeServices(core.getView(), core.getAdmin(), core.getQueries(), core.getWrites(), null, backups),
+                new NodeServices(
+                        core.getView(),
+                        core.getAdmin(),
+                        core.getQueries(),
+                        core.getWrites(),
+                        core.getTagOperations(),
+                        null,
+                        backups),
                 new TokenRegistry(NodeSecurity.load(SecurityOptions.LOOPBACK_ONLY), core.getView(), core.getAdmin()),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     }

@@ -1,6 +1,7 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
@@ -96,7 +97,7 @@ record ModelWrite(
         String name = Users.getTagName(producer, tag);
         return new ModelWrite(
                 "drop " + name,
-                (core, options) -> core.getWrites().dropTag(name, options),
+                (core, options) -> core.getTagOperations().dropTags(TagSet.ofName(name), options),
                 (_, state) -> state.withMembers(tag, 0),
                 null,
                 new TagChange(tag, List.of()));
@@ -106,15 +107,23 @@ record ModelWrite(
         String name = Users.getTagName(producer, tag);
         long users = random.nextLong() >>> (8 * random.nextInt(3)) | 1;
         UpdateBatch batch = new UpdateBatch.Builder()
-                .append(Kind.CLEAR, name)
                 .append(Kind.ADD, name, IdSet.of(Users.toUserIds(producer, users)))
                 .build();
         return new ModelWrite(
                 "replace " + name + " " + Long.toHexString(users),
-                (core, options) -> core.getWrites().update(batch, options),
+                (core, options) -> replaceTag(core, name, batch, options),
                 (chunk, state) -> state.withMembers(tag, 0).addUsers(tag, getUsers(users, chunk)),
                 null,
                 new TagChange(tag, List.of()));
+    }
+
+    static CompletableFuture<Void> replaceTag(NodeCore core, String tag, UpdateBatch members, WriteOptions options) {
+        return core.getTagOperations()
+                .beginReplacement(TagSet.ofName(tag), options)
+                .thenCompose(replacement -> replacement
+                        .addMembers(members)
+                        .thenCompose(_ -> replacement.commit())
+                        .whenComplete((_, _) -> replacement.abort()));
     }
 
     /** Half of the saves toggle members, so that applying one twice is visible. */
@@ -124,7 +133,7 @@ record ModelWrite(
         ModelExpression source = random.nextBoolean() ? target.toggle(operand) : operand;
         return new ModelWrite(
                 "save " + target + " = " + source,
-                (core, options) -> core.getWrites().saveTag(target.text(), source.text(), options),
+                (core, options) -> core.getTagOperations().saveTag(target.text(), source.text(), true, options),
                 (_, state) -> state.withMembers(tag, source.meaning().selectUsers(producer, state)),
                 target,
                 new TagChange(tag, source.listReadTags(producer)));

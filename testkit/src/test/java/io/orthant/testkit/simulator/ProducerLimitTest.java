@@ -2,13 +2,14 @@ package io.orthant.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.node.NodeCore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,32 +34,32 @@ class ProducerLimitTest {
     @Test
     void refusesFurtherProducersAtOnceAndStillSavesDropsAndDeletes() {
         cluster.initialize();
-        sendWrites(100_000, writes -> writes.update(ADD, createProducer()));
+        sendWrites(100_000, core -> core.getWrites().update(ADD, createProducer()));
         node.getMachine().killProcess();
         node.start();
         cluster.waitUntilRecovered();
 
-        assertIsRefusedAtOnce(writes -> writes.update(ADD, createProducer()));
-        sendWrites(1, writes -> writes.update(ADD, new WriteOptions("producer-1", 2, TIMEOUT)));
-        sendWrites(1, writes -> writes.deleteUsers(IdSet.of(1), createProducer()));
-        sendWrites(1, writes -> writes.saveTag("b", "a", createProducer()));
-        sendWrites(1, writes -> writes.dropTag("b", createProducer()));
+        assertIsRefusedAtOnce(core -> core.getWrites().update(ADD, createProducer()));
+        sendWrites(1, core -> core.getWrites().update(ADD, new WriteOptions("producer-1", 2, TIMEOUT)));
+        sendWrites(1, core -> core.getWrites().deleteUsers(IdSet.of(1), createProducer()));
+        sendWrites(1, core -> core.getTagOperations().saveTag("b", "a", false, createProducer()));
+        sendWrites(1, core -> core.getTagOperations().dropTags(TagSet.ofName("b"), createProducer()));
 
         // The reserve has a limit too, and requests without a producer have their own.
-        sendWrites(9_900, writes -> writes.deleteUsers(IdSet.of(1), createProducer()));
+        sendWrites(9_900, core -> core.getWrites().deleteUsers(IdSet.of(1), createProducer()));
         for (int index = 0; index < 100; index++) {
             cluster.getSimulation()
-                    .awaitResult(startWrite(writes -> writes.deleteUsers(IdSet.of(1), createProducer())));
+                    .awaitResult(startWrite(core -> core.getWrites().deleteUsers(IdSet.of(1), createProducer())));
         }
-        assertIsRefusedAtOnce(writes -> writes.deleteUsers(IdSet.of(2), createProducer()));
-        sendWrites(10, writes -> writes.deleteUsers(IdSet.of(2), WriteOptions.withTimeout(TIMEOUT)));
+        assertIsRefusedAtOnce(core -> core.getWrites().deleteUsers(IdSet.of(2), createProducer()));
+        sendWrites(10, core -> core.getWrites().deleteUsers(IdSet.of(2), WriteOptions.withTimeout(TIMEOUT)));
     }
 
     private WriteOptions createProducer() {
         return new WriteOptions("producer-" + ++producerCount, 1, TIMEOUT);
     }
 
-    private void assertIsRefusedAtOnce(Function<WriteCoordinator, CompletableFuture<?>> write) {
+    private void assertIsRefusedAtOnce(Function<NodeCore, CompletableFuture<?>> write) {
         long startNanos = cluster.getSimulation().getNanoTime();
         OrthantException error =
                 cluster.getSimulation().awaitResult(startWrite(write)).orElseThrow();
@@ -69,7 +70,7 @@ class ProducerLimitTest {
                 .isLessThan(Duration.ofSeconds(1));
     }
 
-    private void sendWrites(int requestCount, Function<WriteCoordinator, CompletableFuture<?>> write) {
+    private void sendWrites(int requestCount, Function<NodeCore, CompletableFuture<?>> write) {
         for (int remaining = requestCount; remaining > 0; remaining -= CONCURRENT_REQUEST_COUNT) {
             List<CompletableFuture<Optional<OrthantException>>> replies = IntStream.range(
                             0, Math.min(remaining, CONCURRENT_REQUEST_COUNT))
@@ -80,14 +81,9 @@ class ProducerLimitTest {
         }
     }
 
-    private CompletableFuture<Optional<OrthantException>> startWrite(
-            Function<WriteCoordinator, CompletableFuture<?>> write) {
+    private CompletableFuture<Optional<OrthantException>> startWrite(Function<NodeCore, CompletableFuture<?>> write) {
         CompletableFuture<Optional<OrthantException>> reply = new CompletableFuture<>();
-        node.<Object>sendRequest(
-                "write",
-                TIMEOUT,
-                core -> write.apply(core.getWrites()),
-                (_, error) -> reply.complete(Optional.ofNullable(error)));
+        node.<Object>sendRequest("write", TIMEOUT, write, (_, error) -> reply.complete(Optional.ofNullable(error)));
         return reply;
     }
 }

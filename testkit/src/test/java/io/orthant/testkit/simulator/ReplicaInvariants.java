@@ -5,6 +5,8 @@ import io.orthant.server.replica.Attestation;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagVersions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +15,12 @@ import java.util.Objects;
 final class ReplicaInvariants {
     private record Position(long rangeId, long termOrIndex) {}
 
-    private record Content(RangeDescriptor descriptor, long digest, Map<String, String> metadata) {}
+    private record Content(
+            RangeDescriptor descriptor,
+            long digest,
+            Map<String, String> metadata,
+            TagVersions tagVersions,
+            TagOperationRegistry tagRegistry) {}
 
     private final Map<Position, String> leadersByTerm = new HashMap<>();
     private final Map<Position, Content> contentsByIndex = new HashMap<>();
@@ -42,7 +49,12 @@ final class ReplicaInvariants {
                 continue;
             }
             Position index = new Position(view.descriptor().getRangeId(), view.appliedIndex());
-            Content content = new Content(view.descriptor(), view.data().computeDigest(), view.metadata());
+            Content content = new Content(
+                    view.descriptor(),
+                    view.data().computeDigest(),
+                    view.metadata(),
+                    view.tagVersions(),
+                    view.tagRegistry());
             Content expected = contentsByIndex.computeIfAbsent(index, _ -> content);
             if (!content.equals(expected)) {
                 throw new Violation(

@@ -2,7 +2,8 @@ package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.Operation;
-import io.orthant.server.replica.RestoreStep;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory of the requests that a node coordinates. Any thread may call it. */
@@ -27,12 +28,11 @@ final class WriteBudget {
     }
 
     static int getByteCount(Operation operation) {
-        return switch (operation) {
-            case Operation.Update update -> update.batch().length;
-            case Operation.SaveTag save -> save.expression().length();
-            case Operation.Restore(long _, RestoreStep.Load load) -> load.batch().length;
-            case Operation.PutMetadata _, Operation.Restore _ -> 0;
-        };
+        if (operation instanceof Operation.ChangeTags(TagStep.Stage(long _, TagOperation.Save save))) {
+            return save.expression().length();
+        }
+        byte[] batch = operation.findBatch();
+        return batch == null ? 0 : batch.length;
     }
 
     /**
@@ -40,6 +40,9 @@ final class WriteBudget {
      * replicas, which exceeds the encoded size tenfold for isolated IDs; that takes a pass over it.
      */
     static long computeCharge(Operation operation) {
+        if (isFreeOfCharge(operation)) {
+            return 0;
+        }
         long charge = (long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES;
         byte[] batch = operation.findBatch();
         if (batch != null && batch.length > BULK_BYTES) {
@@ -49,14 +52,22 @@ final class WriteBudget {
     }
 
     static long computeRelayCharge(Operation operation) {
-        return computeCharge(operation) - REQUEST_OVERHEAD_BYTES + PART_OVERHEAD_BYTES;
+        return Math.max(0, computeCharge(operation) - REQUEST_OVERHEAD_BYTES + PART_OVERHEAD_BYTES);
+    }
+
+    /** An overload must not keep an admitted operation on whole tags from ending. These steps are small and few. */
+    private static boolean isFreeOfCharge(Operation operation) {
+        return operation instanceof Operation.ChangeTags(TagStep step)
+                && !(step instanceof TagStep.Begin
+                        || step instanceof TagStep.Stage
+                        || step instanceof TagStep.StageMembers);
     }
 
     /** Bulk requests leave half of the budget to small ones. A request above the limit is admitted once load is low. */
     boolean tryReserve(long charge) {
         long before = reservedBytes.getAndAdd(charge);
         boolean isBulk = charge > BULK_BYTES + REQUEST_OVERHEAD_BYTES;
-        if (before < limitBytes / 8 || before + charge <= (isBulk ? limitBytes / 2 : limitBytes)) {
+        if (charge == 0 || before < limitBytes / 8 || before + charge <= (isBulk ? limitBytes / 2 : limitBytes)) {
             return true;
         }
         release(charge);

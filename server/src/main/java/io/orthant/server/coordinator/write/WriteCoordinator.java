@@ -13,6 +13,7 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.replica.Write;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
@@ -73,26 +74,14 @@ public final class WriteCoordinator {
 
     /** Applies the updates of {@code batch} in order, atomically within each range. */
     public CompletableFuture<Void> update(UpdateBatch batch, WriteOptions options) {
-        return update(batch, IdInterval.ALL, options);
-    }
-
-    /**
-     * Applies {@code batch}, its {@code CLEAR} and {@code DROP} updates included, only inside {@code interval}, which must
-     * contain its IDs and start and end at bounds from {@link #listRangeFirstIds()}.
-     */
-    public CompletableFuture<Void> update(UpdateBatch batch, IdInterval interval, WriteOptions options) {
         if (batch.getBytes().length > MAX_BATCH_BYTES) {
             return CompletableFuture.failedFuture(new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the request encodes to " + batch.getBytes().length + " bytes; the limit is " + MAX_BATCH_BYTES));
         }
         long pairCount = batch.getPairCount();
-        return submit(new Operation.Update(batch.getBytes()), interval, options)
+        return submit(new Operation.Update(batch.getBytes()), options)
                 .thenAccept(_ -> pairCounter.increment((double) pairCount));
-    }
-
-    public CompletableFuture<Void> dropTag(String tag, WriteOptions options) {
-        return update(new UpdateBatch.Builder().append(Kind.DROP, tag).build(), options);
     }
 
     public CompletableFuture<Void> deleteUsers(IdSet userIds, WriteOptions options) {
@@ -103,12 +92,9 @@ public final class WriteCoordinator {
                 options);
     }
 
-    /**
-     * Replaces the members of {@code tag} with the result of {@code expression} and returns their number. The expression
-     * must be valid; unknown tags read as empty.
-     */
-    public CompletableFuture<Long> saveTag(String tag, String expression, WriteOptions options) {
-        return submit(new Operation.SaveTag(tag, expression), IdInterval.ALL, options);
+    /** Applies {@code step} to every range that it concerns, and returns the sum of their replies. */
+    public CompletableFuture<Long> applyTagStep(TagStep step, WriteOptions options) {
+        return submit(new Operation.ChangeTags(step), options);
     }
 
     /**
@@ -116,7 +102,7 @@ public final class WriteCoordinator {
      * if {@code epoch} is superseded or has ended.
      */
     public CompletableFuture<Long> applyRestoreStep(long epoch, RestoreStep step, Duration timeout) {
-        return submit(new Operation.Restore(epoch, step), IdInterval.ALL, WriteOptions.withTimeout(timeout));
+        return submit(new Operation.Restore(epoch, step), WriteOptions.withTimeout(timeout));
     }
 
     /** Returns the first ID of each known range, ascending. Ranges never merge, so these stay bounds for good. */
@@ -126,7 +112,7 @@ public final class WriteCoordinator {
                 environment.loop());
     }
 
-    private CompletableFuture<Long> submit(Operation operation, IdInterval interval, WriteOptions options) {
+    private CompletableFuture<Long> submit(Operation operation, WriteOptions options) {
         long charge = WriteBudget.computeCharge(operation);
         if (charge > environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR) {
             return CompletableFuture.failedFuture(new OrthantException(
@@ -149,7 +135,7 @@ public final class WriteCoordinator {
                 future.completeExceptionally(createOverloadError("too many writes without a producer_id"));
                 return;
             }
-            Write write = new Write(interval, producer.id(), producer.sequence(), operation);
+            Write write = new Write(IdInterval.ALL, producer.id(), producer.sequence(), operation);
             dispatcher.submitWrite(write, 0, deadlineNanos, result -> {
                 budget.release(charge);
                 if (options.producerId() == null) {

@@ -38,6 +38,13 @@ public record WriteOptions(@Nullable String producerId, long sequence, Duration 
         return new WriteOptions(null, 0, timeout);
     }
 
+    public OrthantException createStaleSequenceError() {
+        return new OrthantException(
+                ErrorCode.CONFLICT,
+                "sequence " + sequence + " of producer_id " + TagNames.describe(String.valueOf(producerId))
+                        + " is stale: a request with a higher sequence has already been applied");
+    }
+
     private static boolean isForbiddenType(int characterType) {
         return characterType == Character.CONTROL || characterType == Character.SURROGATE;
     }

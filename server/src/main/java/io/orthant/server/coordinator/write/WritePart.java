@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.Write;
+import io.orthant.server.replica.tags.TagStep;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,8 @@ final class WritePart {
                 UpdateBatch batch = batches[index];
                 pieces[index] = batch == null ? null : operation.withBatch(batch.getBytes());
             }
+        } else if (operation instanceof Operation.ChangeTags(TagStep.RegistryStep _)) {
+            pieces[0] = operation;
         } else {
             Arrays.fill(pieces, operation);
         }

@@ -1,7 +1,6 @@
 package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
@@ -51,11 +50,7 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
     OrthantException toException(WriteOptions options) {
         // Only if nothing else failed: a consumer that replays a log relies on all other parts being durable.
         if (failures.stream().allMatch(failure -> failure.cause() == Cause.STALE_SEQUENCE)) {
-            return new OrthantException(
-                    ErrorCode.CONFLICT,
-                    "sequence " + options.sequence() + " of producer_id "
-                            + TagNames.describe(String.valueOf(options.producerId()))
-                            + " is stale: a request with a higher sequence has already been applied");
+            return options.createStaleSequenceError();
         }
         if (isOverloaded()) {
             return new OrthantException(

@@ -1,12 +1,10 @@
 package io.orthant.server.http.endpoint;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.client.ErrorCode;
-import io.orthant.client.FailedRange;
-import io.orthant.client.OrthantException;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.UpdateResponse;
-import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.http.exchange.Endpoint;
@@ -31,12 +29,12 @@ public final class WriteEndpoints {
     private static final Duration DEFAULT_IMPORT_TIMEOUT = Duration.ofSeconds(60);
 
     private final WriteCoordinator writes;
-    private final QueryCoordinator queries;
+    private final TagCoordinator tagOperations;
     private final Importer importer;
 
-    public WriteEndpoints(WriteCoordinator writes, QueryCoordinator queries, Importer importer) {
+    public WriteEndpoints(WriteCoordinator writes, TagCoordinator tagOperations, Importer importer) {
         this.writes = writes;
-        this.queries = queries;
+        this.tagOperations = tagOperations;
         this.importer = importer;
     }
 
@@ -99,29 +97,17 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<?> dropTag(Request request) {
-        return writes.dropTag(request.getParameters().require(Fields.TAG), getWriteOptions(request));
+        return tagOperations.dropTags(
+                TagSet.ofName(request.getParameters().require(Fields.TAG)), getWriteOptions(request));
     }
 
     private CompletableFuture<?> saveTag(Request request) {
         String tag = request.getParameters().require(Fields.TAG);
         String expression = request.getParameters().require(Fields.EXPRESSION);
-        WriteOptions options = getWriteOptions(request);
-        return queries.checkSave(expression, QueryEndpoints.getReadOptions(request))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(toRejection(failure)))
-                .thenCompose(_ -> writes.saveTag(tag, expression, options))
+        boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
+        return tagOperations
+                .saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request))
                 .thenApply(count -> new CountResponse(count, null));
-    }
-
-    /** For a write, every ID outside {@code failed_ranges} is durable; so a failed check must list all of them. */
-    private static OrthantException toRejection(Throwable failure) {
-        OrthantException error = OrthantException.from(failure);
-        if (error.getCode() != ErrorCode.RANGE_UNAVAILABLE && error.getCode() != ErrorCode.TIMEOUT) {
-            return error;
-        }
-        return new OrthantException(
-                error.getCode(),
-                "nothing was saved, because the trial evaluation of the expression failed: " + error.getDetail(),
-                List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED)));
     }
 
     private CompletableFuture<?> importBody(Request request) {

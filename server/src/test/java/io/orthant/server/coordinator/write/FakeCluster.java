@@ -17,6 +17,8 @@ import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaStatus;
 import io.orthant.server.replica.Write;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
@@ -137,11 +139,11 @@ final class FakeCluster {
             return write.sequence() == lastSequence ? Outcome.DONE : Outcome.STALE_SEQUENCE;
         }
         range.sequences.put(write.producerId(), write.sequence());
+        if (write.operation() instanceof Operation.ChangeTags(TagStep.Stage(long _, TagOperation.Drop _))) {
+            droppedIntervals.add(write.interval());
+        }
         if (write.operation() instanceof Operation.Update(byte[] bytes)) {
             for (UpdateBatch.Cursor update = UpdateBatch.wrap(bytes).openCursor(); update.next(); ) {
-                if (update.getKind() == UpdateBatch.Kind.DROP) {
-                    droppedIntervals.add(write.interval());
-                }
                 for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
                     ids.forEachId(userId -> addCounts.merge(userId, 1, Integer::sum));
                 }

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.SimulatedNetwork;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
@@ -46,8 +49,11 @@ class WriteCoordinatorTest {
         cluster.splitRange(TARGET_ID + 3 * 65_536);
         cluster.getRange(TARGET_ID + 65_536).electLeader("n6");
 
-        simulation.awaitResult(entry.dropTag("a", DEFAULT));
-        long count = simulation.awaitResult(cluster.coordinators.get("n2").saveTag("a", "b", DEFAULT));
+        simulation.awaitResult(
+                entry.applyTagStep(new TagStep.Stage(1, new TagOperation.Drop(TagSet.ofName("a"))), DEFAULT));
+        long count = simulation.awaitResult(cluster.coordinators
+                .get("n2")
+                .applyTagStep(new TagStep.Stage(2, TagOperation.Save.parse("a", "b")), DEFAULT));
 
         assertThat(cluster.droppedIntervals)
                 .containsExactlyInAnyOrderElementsOf(cluster.ranges.values().stream()

@@ -1,0 +1,38 @@
+package io.orthant.server.coordinator.tags;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What a failed request knows of its operation. The error of one step speaks of that step only, so it is reworded. */
+enum TagFailure {
+    REJECTED("this attempt changed no tag"),
+    UNKNOWN("the operation takes effect in all ranges or in none; repeating the request is safe"),
+    COMMITTED("the operation is committed, and the cluster finishes it by itself");
+
+    private final String consequence;
+
+    TagFailure(String consequence) {
+        this.consequence = consequence;
+    }
+
+    <T> CompletableFuture<T> translateFailure(Throwable failure) {
+        OrthantException error = OrthantException.from(failure);
+        boolean isUnavailable = error.getCode() == ErrorCode.RANGE_UNAVAILABLE;
+        if (this == REJECTED && !isUnavailable && error.getCode() != ErrorCode.TIMEOUT) {
+            return CompletableFuture.failedFuture(error);
+        }
+        // The first clause of a detail gives the cause, while the rest and the timeout's value hold for one step only.
+        String cause = error.getDetail().split("; ", 2)[0].replaceAll("timeout_ms=\\d+", "timeout_ms");
+        // For a write, every ID outside failed_ranges is durable, so the error lists all IDs.
+        FailedRange allIds =
+                new FailedRange(0, null, this == REJECTED ? FailedRange.Outcome.REJECTED : FailedRange.Outcome.UNKNOWN);
+        return CompletableFuture.failedFuture(new OrthantException(
+                isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT,
+                cause + "; " + consequence,
+                List.of(allIds),
+                error));
+    }
+}

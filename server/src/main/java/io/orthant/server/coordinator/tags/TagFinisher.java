@@ -1,0 +1,47 @@
+package io.orthant.server.coordinator.tags;
+
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.replica.tags.Decision;
+import io.orthant.server.replica.tags.TagStep;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** The steps from the decision on, which any node may send for any operation, any number of times. */
+final class TagFinisher {
+    /** For steps that no client waits for. {@link TagRecovery} repeats them after a failure. */
+    static final WriteOptions BACKGROUND = WriteOptions.withTimeout(Duration.ofSeconds(10));
+
+    private final WriteCoordinator writes;
+
+    TagFinisher(WriteCoordinator writes) {
+        this.writes = writes;
+    }
+
+    CompletableFuture<Decision> decideOperation(long operationId, boolean commits, WriteOptions options) {
+        return writes.applyTagStep(new TagStep.Decide(operationId, commits), options)
+                .thenApply(Decision::decode);
+    }
+
+    /** Completes once every range has resolved the operation; the locks are released in the background. */
+    CompletableFuture<Void> finishOperation(long operationId, Decision decision, WriteOptions options) {
+        if (!decision.isCommitted() && decision.status() != Decision.Status.ABORTED) {
+            return CompletableFuture.allOf();
+        }
+        return writes.applyTagStep(
+                        new TagStep.Resolve(operationId, decision.isCommitted(), decision.completedId()), options)
+                .thenAccept(_ -> {
+                    var _ = writes.applyTagStep(new TagStep.Finish(operationId), BACKGROUND);
+                });
+    }
+
+    CompletableFuture<Void> finishIfDecided(long operationId, WriteOptions options) {
+        return finishIfExpired(operationId, -1, options);
+    }
+
+    /** Aborts an undecided operation that still has {@code renewalCount}, and finishes the operation if it is decided. */
+    CompletableFuture<Void> finishIfExpired(long operationId, long renewalCount, WriteOptions options) {
+        return writes.applyTagStep(new TagStep.Expire(operationId, renewalCount), options)
+                .thenCompose(reply -> finishOperation(operationId, Decision.decode(reply), options));
+    }
+}

@@ -1,0 +1,203 @@
+package io.orthant.server.coordinator.tags;
+
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.replica.tags.Admission;
+import io.orthant.server.replica.tags.Decision;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/** Drives one request through the steps of {@link TagStep}. */
+final class TagTransaction {
+    private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(128);
+
+    private final Environment environment;
+    private final EventLoop loop;
+    private final WriteCoordinator writes;
+    private final TagFinisher finisher;
+    private final TagOperation operation;
+    private final WriteOptions options;
+
+    /** Set by the first of commit and abort. */
+    private final AtomicBoolean isEnding = new AtomicBoolean();
+
+    private volatile Admission admission = new Admission(Admission.Status.BLOCKED, 0);
+    private volatile long deadlineNanos;
+    private volatile boolean isRenewing = true;
+
+    TagTransaction(Environment environment, WriteCoordinator writes, TagOperation operation, WriteOptions options) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.writes = writes;
+        this.finisher = new TagFinisher(writes);
+        this.operation = operation;
+        this.options = options;
+        restartTimeout();
+    }
+
+    void restartTimeout() {
+        deadlineNanos = loop.getNanoTime() + options.timeout().toNanos();
+    }
+
+    CompletableFuture<Long> stageOperation() {
+        return stageOperation(_ -> CompletableFuture.allOf());
+    }
+
+    /**
+     * Takes the locks, runs {@code precondition}, and stages the operation in every range. Returns the size of a save's staged
+     * copy. A failure aborts the operation.
+     */
+    CompletableFuture<Long> stageOperation(Function<WriteOptions, CompletableFuture<Void>> precondition) {
+        String producerId = options.producerId();
+        TagStep.RequestId requestId = producerId == null ? null : new TagStep.RequestId(producerId, options.sequence());
+        return CompletableFuture.supplyAsync(
+                        () -> new TagStep.Begin(environment.random().nextLong(), operation, requestId), loop)
+                .thenCompose(begin -> acquireLocks(begin, MIN_POLL_NANOS))
+                .exceptionallyCompose(TagFailure.REJECTED::translateFailure)
+                .thenCompose(
+                        _ -> isAdmitted() ? stageInAllRanges(precondition) : CompletableFuture.completedFuture(0L));
+    }
+
+    CompletableFuture<Void> stageMembers(UpdateBatch batch) {
+        if (!isAdmitted()) {
+            return CompletableFuture.allOf();
+        }
+        return writes.applyTagStep(
+                        new TagStep.StageMembers(admission.operationId(), batch.getBytes()),
+                        WriteOptions.withTimeout(options.timeout()))
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(TagFailure.REJECTED::translateFailure);
+    }
+
+    /** Commits and switches every range. Returns false if another attempt of the request may have committed instead. */
+    CompletableFuture<Boolean> commitOperation() {
+        if (isEnding.getAndSet(true)) {
+            throw new IllegalStateException("operation " + admission.operationId() + " has already ended");
+        }
+        if (admission.operationId() == 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return finisher.decideOperation(admission.operationId(), true, getRemainingTimeout())
+                .exceptionallyCompose(TagFailure.UNKNOWN::translateFailure)
+                .thenCompose(this::applyDecision)
+                .whenComplete((_, _) -> isRenewing = false);
+    }
+
+    /** Aborts in the background, unless {@link #commitOperation} was called. */
+    void abortOperation() {
+        if (!isEnding.getAndSet(true) && isAdmitted()) {
+            isRenewing = false;
+            var _ = finisher.decideOperation(admission.operationId(), false, TagFinisher.BACKGROUND)
+                    .thenCompose(decision ->
+                            finisher.finishOperation(admission.operationId(), decision, TagFinisher.BACKGROUND));
+        }
+    }
+
+    /** Returns false if an earlier attempt of the request has committed, which leaves nothing to stage. */
+    private boolean isAdmitted() {
+        return admission.status() == Admission.Status.ADMITTED;
+    }
+
+    private CompletableFuture<Void> acquireLocks(TagStep.Begin begin, long pollNanos) {
+        return writes.applyTagStep(begin, getRemainingTimeout())
+                .thenComposeAsync(
+                        reply -> {
+                            Admission previous = admission;
+                            admission = Admission.decode(reply);
+                            return switch (admission.status()) {
+                                case ADMITTED -> {
+                                    scheduleRenewal();
+                                    yield CompletableFuture.allOf();
+                                }
+                                case COMMITTED -> CompletableFuture.allOf();
+                                case BLOCKED ->
+                                    awaitLocks(begin, admission.equals(previous) ? pollNanos : MIN_POLL_NANOS);
+                                case STALE -> throw options.createStaleSequenceError();
+                            };
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<Void> awaitLocks(TagStep.Begin begin, long pollNanos) {
+        if (deadlineNanos - loop.getNanoTime() < 2 * pollNanos) {
+            throw new OrthantException(
+                    ErrorCode.OVERLOADED,
+                    "another save, replace or drop of the same tags did not end within timeout_ms="
+                            + options.timeout().toMillis() + "; no tag was changed");
+        }
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        loop.schedule(environment.random().nextLong(pollNanos / 2, pollNanos), () -> pause.complete(null));
+        // The holder's coordinator may be gone. If a range keeps the holder from finishing, this reports that range.
+        return pause.thenCompose(_ -> pollNanos < MAX_POLL_NANOS
+                        ? CompletableFuture.allOf()
+                        : finisher.finishIfDecided(admission.operationId(), getRemainingTimeout()))
+                .thenCompose(_ -> acquireLocks(begin, Math.min(2 * pollNanos, MAX_POLL_NANOS)));
+    }
+
+    private void scheduleRenewal() {
+        loop.schedule(TagRecovery.RENEWAL_PERIOD_NANOS, () -> {
+            if (isRenewing) {
+                var _ = writes.applyTagStep(new TagStep.Renew(admission.operationId()), TagFinisher.BACKGROUND);
+                scheduleRenewal();
+            }
+        });
+    }
+
+    private CompletableFuture<Long> stageInAllRanges(Function<WriteOptions, CompletableFuture<Void>> precondition) {
+        // With the client's producer, each range orders the operation among that producer's other requests.
+        return CompletableFuture.allOf()
+                .thenCompose(_ -> precondition.apply(getRemainingTimeout()))
+                .thenCompose(_ -> writes.applyTagStep(
+                        new TagStep.Stage(admission.operationId(), operation),
+                        new WriteOptions(
+                                options.producerId(),
+                                options.sequence(),
+                                getRemainingTimeout().timeout())))
+                .exceptionallyCompose(this::handleStagingFailure);
+    }
+
+    private CompletableFuture<Long> handleStagingFailure(Throwable failure) {
+        if (options.producerId() == null || !operation.isSharable()) {
+            abortOperation();
+            return TagFailure.REJECTED.translateFailure(failure);
+        }
+        // Another attempt of the request can commit what this one has staged, until the abort is recorded.
+        return finisher.decideOperation(admission.operationId(), false, getRemainingTimeout())
+                .handle((decision, _) -> decision != null && decision.status() == Decision.Status.ABORTED
+                        ? TagFailure.REJECTED
+                        : TagFailure.UNKNOWN)
+                .thenCompose(outcome -> {
+                    abortOperation();
+                    return outcome.translateFailure(failure);
+                });
+    }
+
+    private CompletableFuture<Boolean> applyDecision(Decision decision) {
+        if (decision.isCommitted()) {
+            return finisher.finishOperation(admission.operationId(), decision, getRemainingTimeout())
+                    .thenApply(_ -> decision.status() == Decision.Status.COMMITTED)
+                    .exceptionallyCompose(TagFailure.COMMITTED::translateFailure);
+        }
+        var _ = finisher.finishOperation(admission.operationId(), decision, TagFinisher.BACKGROUND);
+        TagFailure outcome = decision.status() == Decision.Status.ABORTED ? TagFailure.REJECTED : TagFailure.UNKNOWN;
+        return outcome.translateFailure(new OrthantException(
+                ErrorCode.TIMEOUT,
+                "node " + environment.nodeId()
+                        + " was silent for too long, or a later request of the producer took over"));
+    }
+
+    WriteOptions getRemainingTimeout() {
+        return WriteOptions.withTimeout(Duration.ofNanos(Math.max(0, deadlineNanos - loop.getNanoTime())));
+    }
+}

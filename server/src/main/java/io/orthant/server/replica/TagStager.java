@@ -1,0 +1,123 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.server.replica.tags.TagChange;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.replica.tags.TagVersions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The part of every range's state machine that stages operations on whole tags, and switches to their results. */
+final class TagStager {
+    private final RangeStore store;
+    private TagVersions versions;
+
+    TagStager(TagVersions versions, RangeStore store) {
+        this.versions = versions;
+        this.store = store;
+    }
+
+    TagVersions getVersions() {
+        return versions;
+    }
+
+    /** Applies an ordinary update to both copies of a staged tag, so that it survives a commit as well as an abort. */
+    void applyUpdates(UpdateBatch batch) {
+        List<TagChange> staged = versions.staged();
+        store.apply(
+                batch,
+                staged.isEmpty()
+                        ? List.of()
+                        : staged.stream().map(TagChange::targets).toList());
+        for (TagChange change : staged) {
+            if (change.addsUsers()) {
+                maskRemovedUsers(change, batch);
+            }
+        }
+    }
+
+    /** Returns the size of a save's staged copy, and otherwise 0. */
+    long stageOperation(TagStep.Stage step) {
+        if (versions.isResolved(step.operationId())) {
+            return 0;
+        }
+        TagOperation operation = step.operation();
+        if (versions.findStaged(step.operationId()) == null) {
+            versions = versions.withStaged(
+                    new TagChange(step.operationId(), operation.targets(), operation instanceof TagOperation.Replace));
+            switch (operation) {
+                case TagOperation.Save save ->
+                    store.stageTag(save.tag(), Plan.compile(ExpressionParser.parse(save.expression())));
+                case TagOperation.Replace(TagSet targets) -> stageEmptyTags(targets);
+                case TagOperation.Drop _ -> {}
+            }
+        }
+        // Counted anew for a duplicate too: a remembered count would be wrong after a split.
+        return operation instanceof TagOperation.Save save ? store.countStagedMembers(save.tag()) : 0;
+    }
+
+    void stageMembers(TagStep.StageMembers step) {
+        TagChange change = versions.findStaged(step.operationId());
+        if (change != null) {
+            UpdateBatch batch = UpdateBatch.wrap(step.batch());
+            String deletedUsersTag = change.getMaskTag(UpdateBatch.NO_TAG);
+            store.stageAdditions(batch, tag -> tag, tag -> List.of(change.getMaskTag(tag), deletedUsersTag));
+            store.stageAdditions(batch, _ -> change.getNewUsersTag(), _ -> List.of(deletedUsersTag));
+        }
+    }
+
+    void resolveOperation(TagStep.Resolve step) {
+        TagChange change = versions.findStaged(step.operationId());
+        if (change != null && step.isCommitted()) {
+            store.switchToStaged(change.toSwitch());
+            versions = versions.withSwitched(change);
+        } else if (!versions.isResolved(step.operationId())) {
+            if (change != null) {
+                store.discardStaged(change.targets());
+            }
+            versions = versions.withResolved(step.operationId());
+        }
+        if (change != null && change.addsUsers()) {
+            store.discardStaged(TagSet.ofPrefix(change.getAuxiliaryPrefix()));
+        }
+        versions = versions.withCompletedId(step.completedId());
+    }
+
+    /**
+     * A replace is ordered at its {@code Stage} step, so members that arrive later must not undo a removal since then. Masks
+     * hold those users: one for each tag, and one without a tag for deleted users.
+     */
+    private void maskRemovedUsers(TagChange change, UpdateBatch batch) {
+        UpdateBatch.Builder masks = new UpdateBatch.Builder();
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (update.getKind() == UpdateBatch.Kind.DELETE_USERS
+                    || (update.getKind() == UpdateBatch.Kind.REMOVE
+                            && change.targets().contains(update.getTag()))) {
+                IdSet.Builder users = new IdSet.Builder();
+                for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
+                    users.addChunk(ids);
+                }
+                masks.append(UpdateBatch.Kind.ADD, change.getMaskTag(update.getTag()), users.build());
+            }
+        }
+        if (!masks.isEmpty()) {
+            store.stageUpdates(masks.build());
+        }
+    }
+
+    private void stageEmptyTags(TagSet targets) {
+        List<String> tags = new ArrayList<>(targets.names());
+        for (String prefix : targets.prefixes()) {
+            tags.addAll(store.getVersion().listTags(prefix, null, Integer.MAX_VALUE));
+        }
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        tags.forEach(tag -> batch.append(UpdateBatch.Kind.CLEAR, tag));
+        store.stageUpdates(batch.build());
+    }
+}
