@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.HardState;
 import io.orthant.raft.LogWrite;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.codec.RecordCodec;
@@ -69,7 +70,14 @@ public final class LogRecords {
     public record SoleWitness(String nodeId, boolean isAwaited) {}
 
     /** A replica's whole state; supersedes all its earlier records. */
-    public record ReplicaImage(int replicaId, RangeImage image, LogWrite write) {}
+    public record ReplicaImage(int replicaId, RangeImage image, LogWrite write) {
+        ReplicaImage markIncomplete() {
+            HardState state = write.hardState();
+            HardState recovering = new HardState(
+                    state.term(), state.votedFor(), state.commitIndex(), StateLoss.CERTAIN, HardState.RECOVERING);
+            return new ReplicaImage(replicaId, image, new LogWrite(recovering, write.firstIndex(), write.entries()));
+        }
+    }
 
     public record ReplicaWrite(long rangeId, LogWrite write) {}
 

@@ -5,6 +5,7 @@ import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.NodeImage;
 import io.orthant.server.replica.LogRecords.PeerPositions;
+import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.LogRecords.SkippedSplit;
 import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.replica.RollbackDetector.MemoryProof;
@@ -33,6 +34,10 @@ final class NodeStore implements WriteAheadLog.Owner {
     private final Collection<Replica> replicas;
     private final NavigableMap<Long, Integer> tombstones;
     private final List<SkippedSplit> skippedSplits;
+
+    /** By range ID, the replicas that have a damaged file and no peer. They reopen at a start that finds the file repaired. */
+    private final Map<Long, ReplicaImage> preservedReplicas = new TreeMap<>();
+
     private @Nullable SoleWitness soleWitness;
     private long imageFileNumber;
 
@@ -50,6 +55,9 @@ final class NodeStore implements WriteAheadLog.Owner {
         if (soleWitness != null && rollbackDetector.getMemoryProof() == MemoryProof.NONE) {
             soleWitness = new SoleWitness(soleWitness.nodeId(), true);
         }
+        stored.replicas().stream()
+                .filter(replica -> replica.state == null && replica.isOnlyVoter())
+                .forEach(replica -> preserveReplica(replica.toRecord()));
         long maxFileBytes = Math.min(environment.heapBytes() / 8, 64 << 20);
         log = new WriteAheadLog(environment, LogRecords.CODEC, stored.log(), maxFileBytes, this);
         environment.loop().repeat(WriteAheadLog.MAX_FILE_AGE_NANOS, () -> writeNodeImage(() -> {}));
@@ -97,6 +105,9 @@ final class NodeStore implements WriteAheadLog.Owner {
     }
 
     void writeNodeImage(Runnable onDurable) {
+        if (imageFileNumber < log.getFileNumber()) {
+            preservedReplicas.values().forEach(image -> log.append(image, null));
+        }
         imageFileNumber = log.getFileNumber();
         appendRecord(
                 new NodeImage(
@@ -136,8 +147,21 @@ final class NodeStore implements WriteAheadLog.Owner {
         return fileNumber;
     }
 
+    /** Keeps the records and the files of a replica that is not open, and lets nothing create another replica of its range. */
+    void preserveReplica(ReplicaImage replica) {
+        long rangeId = replica.image().descriptor().getRangeId();
+        preservedReplicas.put(rangeId, replica);
+        addTombstone(rangeId, replica.replicaId(), true);
+        replica.image().files().forEach(file -> segmentFiles.retainFile(file.name()));
+    }
+
+    /** Must precede the first node image of this boot. */
+    void markPreservedReplicasIncomplete() {
+        preservedReplicas.replaceAll((_, replica) -> replica.markIncomplete());
+    }
+
     boolean isRemoved(long rangeId, int replicaId) {
-        return replicaId <= tombstones.getOrDefault(rangeId, 0);
+        return replicaId <= tombstones.getOrDefault(rangeId, 0) || preservedReplicas.containsKey(rangeId);
     }
 
     /** Returns whether this node ever deleted a replica of the range, be it removed or damaged. */

@@ -85,6 +85,7 @@ final class RecoveryController {
                     "The log lacks batches that were fsynced, so the data directory is damaged or an old copy; {}",
                     RECOVERY_NOTICE);
             beginRecovery(store, replicas, StateLoss.CERTAIN);
+            store.markPreservedReplicasIncomplete();
         } else if (condition == LogCondition.UNKNOWN_END && proof == MemoryProof.NONE) {
             LOGGER.error("The file log-end is missing or damaged, so the log may lack batches; {}", RECOVERY_NOTICE);
             beginRecovery(store, replicas, StateLoss.SUSPECTED);
@@ -93,6 +94,7 @@ final class RecoveryController {
                     .map(Replica::getRaft)
                     .filter(raft -> raft.getLog().getLatestConfiguration().getVoterCount() == 1)
                     .forEach(raft -> raft.beginRecovery(StateLoss.CERTAIN));
+            store.markPreservedReplicasIncomplete();
         } else if (condition == LogCondition.COPIED) {
             LOGGER.warn("The data directory is a copy; its replicas take no part until they have caught up");
             beginRecovery(store, replicas, StateLoss.SUSPECTED);

@@ -9,6 +9,7 @@ import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
+import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.DigestReport;
@@ -253,16 +254,29 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    /** Deletes a damaged replica; its peers then rebuild it by snapshot. */
+    /** Deletes a damaged replica; its peers then rebuild it by snapshot. Without peers, it is only closed. */
     void discardReplica(Replica replica, String reason) {
         String message = "The replica of range " + replica.getDescriptor().interval() + " is damaged: " + reason;
         if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
-            environment.fatalErrorHandler().accept(new IllegalStateException(message));
+            LOGGER.error("{}; {}", message, StoreLoader.ONLY_REPLICA_NOTICE);
+            closeOnlyReplica(replica);
         } else {
             LOGGER.error("{}; it will be rebuilt", message);
-            recordDamage(1);
             deleteReplica(replica, true);
         }
+        recordDamage(1);
+    }
+
+    private void closeOnlyReplica(Replica replica) {
+        RaftNode raft = replica.getRaft();
+        RangeImage image = replica.getPersistence().getImage();
+        // A right half without an image has accepted no write, and the log of its parent creates it again.
+        if (image != null) {
+            getStore()
+                    .preserveReplica(new ReplicaImage(raft.getReplicaId(), image, raft.beginFullWrite(image.index())));
+        }
+        replicas.remove(replica.getRangeId());
+        replica.close();
     }
 
     private void recordDamage(long replicaCount) {

@@ -56,9 +56,13 @@ final class SegmentFiles {
 
     void retainFiles(List<SegmentFile> retained) {
         for (SegmentFile file : retained) {
-            referenceCounts.merge(file.getName(), 1, Integer::sum);
+            retainFile(file.getName());
             files.put(file.getName(), file);
         }
+    }
+
+    void retainFile(String name) {
+        referenceCounts.merge(name, 1, Integer::sum);
     }
 
     void releaseFiles(List<SegmentFile> released, boolean isDamaged) {

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class StoreLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreLoader.class);
 
+    static final String ONLY_REPLICA_NOTICE =
+            "the range has no other replica, and stays unavailable. Repair the file and restart the node, or restore a backup";
+
     static final class StoredReplica {
         final int replicaId;
         final RangeImage image;
@@ -51,6 +54,19 @@ final class StoreLoader {
             log = new RaftLog(image.index(), image.term(), image.descriptor().configuration());
             hardState = stored.write().hardState();
             replayWrite(stored.write());
+        }
+
+        boolean isOnlyVoter() {
+            return log.getLatestConfiguration().getVoterCount() == 1;
+        }
+
+        ReplicaImage toRecord() {
+            long firstIndex = image.index() + 1;
+            return new ReplicaImage(
+                    replicaId,
+                    image,
+                    new LogWrite(
+                            hardState, firstIndex, log.getEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE)));
         }
 
         void replayWrite(LogWrite write) {
@@ -110,19 +126,20 @@ final class StoreLoader {
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
         }
-        Set<String> intactNames = new HashSet<>();
+        Set<String> keptNames = new HashSet<>();
         Set<String> damagedNames = new HashSet<>();
         for (StoredReplica replica : replicas.values()) {
             replica.state = openState(replica, hasLostEnd);
             replica.image
                     .files()
-                    .forEach(file -> (replica.state == null ? damagedNames : intactNames).add(file.name()));
+                    .forEach(file -> (replica.state == null && !replica.isOnlyVoter() ? damagedNames : keptNames)
+                            .add(file.name()));
         }
         for (String name : disk.listFiles(SegmentFiles.PREFIX)) {
             // Such files may be the last copy if the other replicas are lost too.
-            if (image == null || (!intactNames.contains(name) && (hasLostEnd || damagedNames.contains(name)))) {
+            if (image == null || (!keptNames.contains(name) && (hasLostEnd || damagedNames.contains(name)))) {
                 quarantineFile(name);
-            } else if (!intactNames.contains(name)) {
+            } else if (!keptNames.contains(name)) {
                 disk.deleteFile(name);
             }
         }
@@ -200,13 +217,14 @@ final class StoreLoader {
                 files.add(file);
             } catch (CorruptSegmentException | NoSuchFileException | UnreadableFileException e) {
                 IdInterval interval = replica.image.descriptor().interval();
-                if (replica.log.getLatestConfiguration().getVoterCount() == 1) {
+                if (replica.isOnlyVoter()) {
                     if (hasLostEnd) {
                         // The lost batches may have added voters.
                         throw new CorruptLogException("the log has lost its end, and the rest needs " + stored.name());
                     }
-                    throw new IOException(
-                            "the only replica of range " + interval + " is damaged: " + e.getMessage(), e);
+                    LOGGER.error(
+                            "The replica of range {} is damaged: {}; {}", interval, e.toString(), ONLY_REPLICA_NOTICE);
+                    return null;
                 }
                 LOGGER.error("The replica of range {} is damaged and will be rebuilt: {}", interval, e.toString());
                 return null;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,37 @@ class DiskFaultTest extends ReplicaHostFixture {
         acceptsDataLoss = true;
         restartNode("n1");
         awaitCount(0, 9, "n1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedOnlyReplicaStopsNoOtherRangeAndReturnsWithItsFiles(boolean isFoundWhileRunning) {
+        changeMembers(0, "n1");
+        split(1);
+        addUsers(0, 1000);
+        if (isFoundWhileRunning) {
+            hosts.get("n1").discardReplica(hosts.get("n1").findReplica(0), "injected by the test");
+            addUsers(1, 2000);
+        }
+        List<String> sharedNames = hosts.get("n1").findReplica(1).getPersistence().getImage().files().stream()
+                .map(RangeImage.StoredFile::name)
+                .toList();
+        stopNode("n1");
+        SimulatedDisk disk = getDisk("n1");
+        Map<String, byte[]> contents = listFiles("n1", "segment-0-").stream()
+                .filter(name -> !sharedNames.contains(name))
+                .collect(Collectors.toMap(name -> name, disk::getContent));
+        contents.keySet().forEach(name -> disk.setContent(name, new byte[1]));
+        startNode("n1");
+        // These writes replace every log file.
+        addUsers(1, 4000);
+        assertThat(hosts.get("n1").findReplica(0)).isNull();
+        assertThat(getDamageCount("n1")).isOne();
+
+        stopNode("n1");
+        contents.forEach(disk::setContent);
+        startNode("n1");
+        awaitCount(0, 1000, "n1");
     }
 
     @Test
