@@ -1,0 +1,58 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.replica.tags.TagVersions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TagStagerTest {
+    private static final TagOperation SAVE = TagOperation.Save.parse("saved", "ALL");
+
+    private final RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
+    private final TagStager stager = new TagStager(TagVersions.EMPTY, store);
+
+    @Test
+    void saveMakesNoCompactionDue() {
+        applyOperation(1, SAVE);
+        assertThat(store.getVersion().hasTag("saved")).isTrue();
+        assertThat(store.needsCompaction()).isFalse();
+    }
+
+    @Test
+    void stagingThatArrivesAfterTheAbortIsIgnored() {
+        stager.resolveOperation(new TagStep.Resolve(1, false, 0));
+        stager.stageOperation(new TagStep.Stage(1, SAVE));
+        assertThat(stager.getVersions().staged()).isEmpty();
+    }
+
+    @Test
+    void oldestRecordsAreDeletedAndTheirStepsStayIgnored() {
+        List<String> names = IntStream.range(0, TagVersions.MAX_RECORD_COUNT - 2)
+                .mapToObj(index -> "tag-" + index)
+                .toList();
+        applyOperation(1, SAVE);
+        applyOperation(2, new TagOperation.Drop(TagSet.ofName("saved")));
+        applyOperation(3, new TagOperation.Drop(new TagSet(names, List.of("prefix"))));
+        assertThat(stager.getVersions().getOperationId("saved")).isEqualTo(2);
+
+        applyOperation(4, new TagOperation.Drop(TagSet.ofName("other")));
+        assertThat(stager.getVersions().forgottenId()).isEqualTo(2);
+        assertThat(stager.getVersions().getOperationId("saved")).isZero();
+        assertThat(stager.getVersions().getOperationId("prefix-1")).isEqualTo(3);
+
+        applyOperation(1, SAVE);
+        assertThat(store.getVersion().hasTag("saved")).isFalse();
+    }
+
+    private void applyOperation(long operationId, TagOperation operation) {
+        stager.stageOperation(new TagStep.Stage(operationId, operation));
+        stager.resolveOperation(new TagStep.Resolve(operationId, true, operationId - 1));
+    }
+}
