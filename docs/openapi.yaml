@@ -595,6 +595,34 @@ paths:
               schema: { $ref: "#/components/schemas/BackupSummary" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/admin/restore/abandon:
+    post:
+      operationId: abandonRestore
+      tags: [Backups]
+      summary: End a running or interrupted restore
+      description: Discards what the restore has loaded, and opens all ranges. `timeout_ms` has no effect.
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcome]
+                properties:
+                  outcome:
+                    type: string
+                    enum: [abandoned, finished, no_restore]
+                    description: A restore that has already opened a range is finished instead of discarded.
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/identity:
     get:
       operationId: getIdentity

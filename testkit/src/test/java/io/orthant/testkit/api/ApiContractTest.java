@@ -221,6 +221,7 @@ class ApiContractTest {
                 .expectProblem(409, "conflict", "authentication");
         api.post("/v1/admin/backup", "{'name': 'first'}").expectSuccess();
         api.post("/v1/admin/backup/verify", "{'name': 'first'}").expectSuccess();
+        api.post("/v1/admin/restore/abandon", "{}").expectJson("{'outcome': 'no_restore'}");
     }
 
     @Test
