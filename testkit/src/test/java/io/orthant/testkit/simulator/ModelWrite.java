@@ -24,7 +24,7 @@ record ModelWrite(
         @Nullable ModelExpression savedTag,
         @Nullable TagChange tagChange) {
     /** The tag that a save, replace or drop writes as a whole, and those that it reads. */
-    record TagChange(int targetTag, List<Integer> sourceTags) {}
+    record TagChange(int targetTag, List<Integer> sourceTags, boolean isReplacement) {}
 
     interface Sender {
         CompletableFuture<?> send(NodeCore core, WriteOptions options);
@@ -49,7 +49,10 @@ record ModelWrite(
         List<Step> steps = new ArrayList<>();
         long chunkMask = random.nextInt(3) == 0 ? 0xFFL << (8 * random.nextInt(Users.CHUNK_COUNT)) : -1L;
         for (int i = random.nextInt(1, 5); i > 0; i--) {
-            Kind kind = random.nextInt(30) == 0 ? Kind.CLEAR : random.nextBoolean() ? Kind.ADD : Kind.REMOVE;
+            // Only logs of disk format version 1 hold a CLEAR, so it never meets a concurrent staged operation.
+            Kind kind = producer != Users.SHARED_PRODUCER && random.nextInt(30) == 0
+                    ? Kind.CLEAR
+                    : random.nextBoolean() ? Kind.ADD : Kind.REMOVE;
             steps.add(new Step(
                     kind,
                     random.nextInt(Users.TAGS_PER_PRODUCER),
@@ -100,7 +103,7 @@ record ModelWrite(
                 (core, options) -> core.getTagOperations().dropTags(TagSet.ofName(name), options),
                 (_, state) -> state.withMembers(tag, 0),
                 null,
-                new TagChange(tag, List.of()));
+                new TagChange(tag, List.of(), false));
     }
 
     static ModelWrite drawReplacement(RandomGenerator random, int producer, int tag) {
@@ -114,7 +117,7 @@ record ModelWrite(
                 (core, options) -> replaceTag(core, name, batch, options),
                 (chunk, state) -> state.withMembers(tag, 0).addUsers(tag, getUsers(users, chunk)),
                 null,
-                new TagChange(tag, List.of()));
+                new TagChange(tag, List.of(), true));
     }
 
     static CompletableFuture<Void> replaceTag(NodeCore core, String tag, UpdateBatch members, WriteOptions options) {
@@ -136,7 +139,7 @@ record ModelWrite(
                 (core, options) -> core.getTagOperations().saveTag(target.text(), source.text(), true, options),
                 (_, state) -> state.withMembers(tag, source.meaning().selectUsers(producer, state)),
                 target,
-                new TagChange(tag, source.listReadTags(producer)));
+                new TagChange(tag, source.listReadTags(producer), false));
     }
 
     static ModelWrite drawDeletion(RandomGenerator random, int producer) {

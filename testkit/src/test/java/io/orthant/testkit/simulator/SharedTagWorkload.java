@@ -260,8 +260,13 @@ final class SharedTagWorkload {
             boolean isLateDuplicate,
             SimulatedNode.Callback<Object> callback) {
         String description = "write " + options.producerId() + "#" + options.sequence() + " " + write.text();
+        // The timeout of a replace applies to each of its steps: the start, the members and the commit.
+        int stepCount = write.tagChange() != null && write.tagChange().isReplacement() ? 3 : 1;
         node.<Object>sendRequest(
-                description, options.timeout(), core -> write.sender().send(core, options), (result, error) -> {
+                description,
+                options.timeout().multipliedBy(stepCount),
+                core -> write.sender().send(core, options),
+                (result, error) -> {
                     if (error != null
                             && !error.getCode().isRetryable()
                             && !(isLateDuplicate && error.getCode() == ErrorCode.CONFLICT)) {
