@@ -57,7 +57,9 @@ public final class WriteCoordinator {
         budget = new WriteBudget(environment.heapBytes());
         producers = new ProducerPool(environment);
         dispatcher = new WriteDispatcher(environment, transport, view, relayNodeCount);
-        service = new WriteService(environment, transport, replicas, dispatcher, budget);
+        // With one budget, nodes that are full of their own requests would refuse to relay each other's.
+        WriteBudget relayBudget = new WriteBudget(environment.heapBytes() / 2);
+        service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
         pairCounter = Counter.builder("orthant.write.pairs")
                 .description("Pairs in acknowledged requests that entered at this node")
                 .register(environment.metrics());
