@@ -34,8 +34,9 @@ throughout. A third of the updates, saves, drops and deletes have a timeout of 2
 The faults: kill one node or all, pause, a 2/3 partition, a one-way cut in each direction, a node dead for 34 s, a kill
 during a drain, a full disk (tmpfs), two nodes down, and an empty or old disk while one peer is stale and the other paused.
 
-Not checked here: Kafka, the console, the Java client's retries, ssh and systemd deployment, zones, TLS under faults,
-backups and tokens under load, damaged files, the 24 hours of producer state, and the figures of `docs/performance.md`.
+Not checked here: Kafka, the console, the Java client's retries, ssh and systemd deployment, zones,
+damaged files, the 24 hours of producer state, and the figures of `docs/performance.md`. Concurrent writers of one tag, backups,
+restores and tokens under faults were [added later](checking-tag-operations.md#real-processes).
 
 ## Runs
 
