@@ -41,7 +41,9 @@ Writing the model found one more before any seed ran. In the first design, an ad
 later removal before it. Masks now order both after it.
 
 With those fixes, 9,999 of seeds 1 to 10,000 passed, with 97,088 acknowledged operations on shared tags and 284,759 checked
-queries of them. SEED_NOTE
+queries of them. Seed 2374 failed `LIVENESS` for another reason. An erased log left a node as the learner of a range with one voter, and
+without that version's segment file. It took itself for the range's only replica, and was never rebuilt. That rule now requires the
+replica itself to be the voter, and the seed passes.
 
 | Planted bug | First failing seed | Caught by |
 |---|---|---|

@@ -27,6 +27,10 @@ public record Configuration(long generation, List<Member> members, int nextRepli
         return voterCount;
     }
 
+    public boolean isOnlyVoter(int replicaId) {
+        return getVoterCount() == 1 && hasVoter(replicaId);
+    }
+
     public int getQuorumSize() {
         return getVoterCount() / 2 + 1;
     }

@@ -257,7 +257,10 @@ public final class ReplicaHost implements LocalReplicas {
     /** Deletes a damaged replica; its peers then rebuild it by snapshot. Without peers, it is only closed. */
     void discardReplica(Replica replica, String reason) {
         String message = "The replica of range " + replica.getDescriptor().interval() + " is damaged: " + reason;
-        if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
+        if (replica.getRaft()
+                .getLog()
+                .getLatestConfiguration()
+                .isOnlyVoter(replica.getRaft().getReplicaId())) {
             LOGGER.error("{}; {}", message, StoreLoader.ONLY_REPLICA_NOTICE);
             closeOnlyReplica(replica);
         } else {

@@ -57,7 +57,7 @@ final class StoreLoader {
         }
 
         boolean isOnlyVoter() {
-            return log.getLatestConfiguration().getVoterCount() == 1;
+            return log.getLatestConfiguration().isOnlyVoter(replicaId);
         }
 
         ReplicaImage toRecord() {
