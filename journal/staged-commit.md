@@ -48,3 +48,13 @@ Only the last was built. The others fell to counterexamples on paper.
 - **A staged copy is an internal tag.** Checkpoints, splits, snapshots and user deletions then cover it. Dropping it would have made a
   compaction due after every save, so a tag that never reached the base file now leaves no tombstone in the delta file.
 - **The switch copies the members.** The layered store cannot rename. So a replace still limits one range's share to a twelfth of the heap.
+
+## Cost
+
+An operation now takes four log rounds before its answer instead of one. Three nodes with 12 ranges on one shared machine,
+three alternating runs from a cold start; each time is the median of 40 requests on a tag of 3,600 users:
+
+| | Save, ms | Drop, ms | Mixed tags in 30 pairs of concurrent saves |
+|---|---|---|---|
+| 9f7d320 | 12.32, 9.96, 7.23 | 5.95, 5.9, 4.82 | 0, 20, 10 |
+| Staged commit | 25.3, 19.15, 16.36 | 22.67, 19.21, 13.8 | 0, 0, 0 |
