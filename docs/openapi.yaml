@@ -695,7 +695,11 @@ paths:
               properties:
                 name: { type: string }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200":
+          description: The token is revoked. Repeat the request until no node is pending.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revocation" }
         default: { $ref: "#/components/responses/Problem" }
 
   /healthz:
@@ -941,6 +945,14 @@ components:
       required: [token]
       properties:
         token: { type: string }
+    Revocation:
+      type: object
+      required: [pending_node_ids]
+      properties:
+        pending_node_ids:
+          description: The nodes that have not stored the revocation yet.
+          type: array
+          items: { type: string }
     FailedRange:
       type: object
       required: [from_id, to_id]

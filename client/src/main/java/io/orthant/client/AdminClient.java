@@ -1,7 +1,10 @@
 package io.orthant.client;
 
+import io.orthant.client.api.CreatedToken;
+import io.orthant.client.api.RevocationResponse;
 import io.orthant.client.api.StopSafety;
 import java.time.Duration;
+import java.util.List;
 
 /** The cluster's layout and the operations that change it. Each operation returns once it is done. */
 public final class AdminClient {
@@ -62,7 +65,27 @@ public final class AdminClient {
         return client.get(Bodies.encodeTarget("/v1/admin/safe-to-stop", "node_id", nodeId), StopSafety.class);
     }
 
-    private void run(String operation, Bodies.FieldWriter fields) {
-        Dispatcher.await(client.sendCommand("/v1/admin/" + operation, Bodies.encodeObject(timeout, fields), timeout));
+    /** Returns a new token, which cannot be shown again. The roles are count, export, write and admin. */
+    public String createToken(String name, String... roles) {
+        byte[] body = run("tokens", json -> {
+            json.writeStringField("name", name);
+            json.writeFieldName("roles");
+            json.writeArray(roles, 0, roles.length);
+        });
+        return Bodies.parse(body, CreatedToken.class).token();
+    }
+
+    /**
+     * Revokes a token, and returns the IDs of the nodes that have not stored the revocation yet, and may accept the token
+     * while they are cut off. Repeat the call until the list is empty.
+     */
+    public List<String> revokeToken(String name) {
+        byte[] body = run("tokens/revoke", json -> json.writeStringField("name", name));
+        return Bodies.parse(body, RevocationResponse.class).pendingNodeIds();
+    }
+
+    private byte[] run(String operation, Bodies.FieldWriter fields) {
+        return Dispatcher.await(
+                client.sendCommand("/v1/admin/" + operation, Bodies.encodeObject(timeout, fields), timeout));
     }
 }

@@ -5,21 +5,17 @@ import io.orthant.server.security.Principal;
 import io.orthant.server.security.Role;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "token", description = "Create, list or revoke API tokens.")
 public final class TokenCommand {
-    private record CreatedToken(String token) {}
-
     private record TokenList(List<Principal> tokens) {}
-
-    private static final String PATH = "/v1/admin/tokens";
 
     @Command(name = "create", description = "Print a new token. It cannot be shown again.")
     void createToken(
@@ -34,15 +30,16 @@ public final class TokenCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (OrthantClient client = connection.connect()) {
-            CreatedToken created = client.post(PATH, Map.of("name", name, "roles", roles), CreatedToken.class);
-            Terminal.openWriter().append(created.token()).append('\n').flush();
+            String[] roleNames = roles.stream().map(Role::getWireName).toArray(String[]::new);
+            String token = client.getAdmin().createToken(name, roleNames);
+            Terminal.openWriter().append(token).append('\n').flush();
         }
     }
 
     @Command(name = "list", description = "List the names and roles of the tokens.")
     void listTokens(@Mixin TableOutput output, @Mixin ConnectionOptions connection) throws IOException {
         try (OrthantClient client = connection.connect()) {
-            TokenList list = client.get(PATH, TokenList.class);
+            TokenList list = client.get("/v1/admin/tokens", TokenList.class);
             output.print(
                     list,
                     List.of("name", "roles", "created_at"),
@@ -57,10 +54,21 @@ public final class TokenCommand {
         }
     }
 
-    @Command(name = "revoke", description = "Revoke a token. The first admin token is named bootstrap.")
-    void revokeToken(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
+    @Command(
+            name = "revoke",
+            description =
+                    "Revoke a token; exit with 1 until every node has stored that. The first token is named bootstrap.")
+    int revokeToken(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection) {
         try (OrthantClient client = connection.connect()) {
-            client.post(PATH + "/revoke", Map.of("name", name), Object.class);
+            List<String> pendingNodeIds = client.getAdmin().revokeToken(name);
+            if (pendingNodeIds.isEmpty()) {
+                return ExitCode.OK;
+            }
+            System.err.println(
+                    "orthant: these nodes have not stored the revocation yet: "
+                            + String.join(", ", pendingNodeIds)
+                            + ". They may accept the token while they are cut off; repeat the command once they are back or removed.");
+            return ExitCode.SOFTWARE;
         }
     }
 }

@@ -33,7 +33,6 @@ import io.orthant.server.runtime.Sockets;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.NodeSecurity;
-import io.orthant.server.security.TokenRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -77,7 +76,6 @@ public final class HttpServer implements AutoCloseable {
             NodeServices services)
             throws IOException {
         security.checkBindAddress(options.bindAddress().getAddress());
-        TokenRegistry tokens = new TokenRegistry(security, services.view(), services.admin());
         MemoryBudget budget = new MemoryBudget(environment.heapBytes() / HEAP_DIVISOR);
         Gauge.builder("orthant.http.reserved", budget, MemoryBudget::getReservedBytes)
                 .description("Memory that requests in progress hold")
@@ -90,11 +88,11 @@ public final class HttpServer implements AutoCloseable {
                     .baseUnit("seconds")
                     .register(metrics);
         }
-        AccessControl accessControl = new AccessControl(tokens, security.isEnabled(), options.bindAddress());
+        AccessControl accessControl = new AccessControl(services.tokens(), security.isEnabled(), options.bindAddress());
         AuditLog auditLog = new AuditLog(options.auditLogPath());
         Thread.ofPlatform().name("http-warm-up").daemon().start(() -> HttpWarmUp.sendRequests(accessControl, auditLog));
         Dispatcher dispatcher = new Dispatcher(
-                listEndpoints(services, tokens, metrics),
+                listEndpoints(services, metrics),
                 accessControl,
                 new RequestRecorder(auditLog, metrics, options.slowQueryThreshold()),
                 budget,
@@ -103,14 +101,13 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** Returns everything that a node serves. */
-    public static List<Endpoint> listEndpoints(
-            NodeServices services, TokenRegistry tokens, PrometheusMeterRegistry metrics) {
+    public static List<Endpoint> listEndpoints(NodeServices services, PrometheusMeterRegistry metrics) {
         return Stream.of(
                         new QueryEndpoints(services.queries(), services.writes(), services.view()).listEndpoints(),
                         new WriteEndpoints(services.writes(), services.tagOperations(), services.importer())
                                 .listEndpoints(),
                         new ClusterEndpoints(services.admin()).listEndpoints(),
-                        new TokenEndpoints(tokens).listEndpoints(),
+                        new TokenEndpoints(services.tokens()).listEndpoints(),
                         BackupEndpoints.listEndpoints(services.backups()),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
                         ConsoleEndpoints.listEndpoints())

@@ -7,11 +7,13 @@ import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.ingest.Importer;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.security.TokenRegistry;
 
 /** The components of a node that the API exposes. */
 public record NodeServices(
         ClusterView view,
         ClusterAdmin admin,
+        TokenRegistry tokens,
         QueryCoordinator queries,
         WriteCoordinator writes,
         TagCoordinator tagOperations,

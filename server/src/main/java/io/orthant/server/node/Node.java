@@ -69,7 +69,7 @@ public final class Node implements AutoCloseable {
      * Starts a node and returns once it listens. From then on, an uncaught error on any thread halts the process.
      *
      * @throws IllegalArgumentException if {@code options} are invalid or unsafe
-     * @throws IOException if the data directory is in use or an address cannot be bound
+     * @throws IOException if the data directory is in use or an address cannot be resolved or bound
      */
     public static Node start(NodeOptions options) throws IOException {
         if (!NODE_ID.matcher(options.nodeId()).matches()) {
@@ -106,6 +106,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void open(NodeOptions options) throws IOException {
+        ProcessorCheck.warnIfSlow();
         NodeSecurity security = NodeSecurity.load(options.security());
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
@@ -142,8 +143,10 @@ public final class Node implements AutoCloseable {
                 addresses.seedAddresses(),
                 options.rangeBytes(),
                 options.isPlacementAutomatic());
-        NodeCore core =
-                new NodeCore(environment, transport, new NodeCore.Options(placement, options.acceptsDataLoss(), false));
+        NodeCore core = new NodeCore(
+                environment,
+                transport,
+                new NodeCore.Options(placement, options.acceptsDataLoss(), false, security.getAdminTokenHash()));
         BackupCoordinator backups = new BackupCoordinator(
                 environment,
                 transport,
@@ -177,6 +180,7 @@ public final class Node implements AutoCloseable {
                 new NodeServices(
                         core.getView(),
                         core.getAdmin(),
+                        core.getTokens(),
                         core.getQueries(),
                         core.getWrites(),
                         core.getTagOperations(),

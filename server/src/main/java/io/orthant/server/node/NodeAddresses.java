@@ -18,7 +18,7 @@ record NodeAddresses(
         String nodeAddress,
         List<String> seedAddresses) {
     /** @throws IllegalArgumentException if an address is malformed, unsafe, or useless to others */
-    static NodeAddresses resolve(NodeOptions options, NodeSecurity security) {
+    static NodeAddresses resolve(NodeOptions options, NodeSecurity security) throws UnknownHostException {
         InetSocketAddress httpBind = Addresses.resolveAddress(options.httpListenAddress());
         InetSocketAddress nodeBind = Addresses.resolveAddress(options.nodeListenAddress());
         security.checkBindAddress(httpBind.getAddress());

@@ -13,7 +13,9 @@ import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** The deterministic part of a node: replicas, placement and coordinators. The simulator runs it unchanged. */
 public final class NodeCore {
@@ -22,11 +24,17 @@ public final class NodeCore {
      *
      * @param usesRelays makes a small cluster pass requests through relays and aggregators, as a large one does; only
      *     the simulator sets it, since the extra hop costs a small cluster latency
+     * @param adminTokenHash null turns authentication off
      */
-    public record Options(PlacementOptions placement, boolean acceptsDataLoss, boolean usesRelays) {}
+    public record Options(
+            PlacementOptions placement,
+            boolean acceptsDataLoss,
+            boolean usesRelays,
+            @Nullable String adminTokenHash) {}
 
     private final ReplicaHost replicas;
     private final Placement placement;
+    private final TokenRegistry tokens;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
@@ -35,6 +43,7 @@ public final class NodeCore {
         replicas = new ReplicaHost(environment, transport, options.acceptsDataLoss());
         placement = new Placement(environment, transport, replicas, options.placement());
         ClusterView view = placement.getView();
+        tokens = new TokenRegistry(options.adminTokenHash(), environment.loop(), transport, view, placement.getAdmin());
         replicas.setClusterNodeIds(() -> view.getNodes().stream()
                 .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))
                 .map(NodeInfo::nodeId)
@@ -53,6 +62,7 @@ public final class NodeCore {
     public void start() {
         // The replicas need the cluster ID and the addresses that placement has stored.
         placement.start();
+        tokens.start();
         replicas.start();
         queries.start();
         writes.start();
@@ -69,6 +79,10 @@ public final class NodeCore {
 
     public ClusterAdmin getAdmin() {
         return placement.getAdmin();
+    }
+
+    public TokenRegistry getTokens() {
+        return tokens;
     }
 
     public QueryCoordinator getQueries() {

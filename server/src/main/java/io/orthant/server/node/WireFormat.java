@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.ReadMessages;
 import io.orthant.server.coordinator.write.WriteMessages;
 import io.orthant.server.placement.PlacementMessages;
 import io.orthant.server.replica.ReplicaMessages;
+import io.orthant.server.security.SecurityMessages;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,7 +20,8 @@ public final class WireFormat {
                     PlacementMessages.TYPES,
                     ReadMessages.TYPES,
                     WriteMessages.TYPES,
-                    BackupMessages.TYPES)
+                    BackupMessages.TYPES,
+                    SecurityMessages.TYPES)
             .<Class<? extends Record>>flatMap(List::stream)
             .toList());
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -35,10 +36,10 @@ final class AdminClient implements ClusterAdmin {
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
-    private final DirectoryStore store;
     private final Membership membership;
     private final DirectorySync sync;
     private final RangeSurveyor surveyor;
+    private final MetadataExchange exchange;
     private final Runnable onFounded;
     private final Map<Long, CompletableFuture<Void>> resultsByRequestId = new HashMap<>();
 
@@ -46,19 +47,19 @@ final class AdminClient implements ClusterAdmin {
             Environment environment,
             Transport transport,
             Directory directory,
-            DirectoryStore store,
             Membership membership,
             DirectorySync sync,
             RangeSurveyor surveyor,
+            MetadataExchange exchange,
             Runnable onFounded) {
         this.onFounded = onFounded;
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
-        this.store = store;
         this.membership = membership;
         this.sync = sync;
         this.surveyor = surveyor;
+        this.exchange = exchange;
     }
 
     void start() {
@@ -147,18 +148,44 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> putMetadata(String key, @Nullable String value, Duration timeout) {
-        return runAsMember(() -> {
+    public CompletableFuture<Void> updateMetadata(String key, Supplier<@Nullable String> newValue, Duration timeout) {
+        long startNanos = environment.loop().getNanoTime();
+        AdminCommand read = new AdminCommand.CompareAndSetMetadata(key, null, null);
+        return runAsMember(() -> sendCommand(read, startNanos, timeout).thenCompose(_ -> {
+            String currentValue = directory.getUserMetadata().get(key);
+            String value = newValue.get();
             int length = key.length() + (value == null ? 0 : value.length());
             if (length > MAX_METADATA_CHARACTERS) {
                 throw new OrthantException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "a metadata entry holds at most " + MAX_METADATA_CHARACTERS + " characters, not " + length);
             }
-            // Otherwise this node could restart alone without a new token, or with a revoked one.
-            return sendCommand(new AdminCommand.PutMetadata(key, value), timeout)
-                    .thenCompose(_ -> store.saveNow());
-        });
+            return Objects.equals(value, currentValue)
+                    ? CompletableFuture.completedFuture(null)
+                    : sendCommand(
+                            new AdminCommand.CompareAndSetMetadata(key, currentValue, value), startNanos, timeout);
+        }));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> storeMetadataOnAllNodes(Duration timeout) {
+        return runAsMember(() -> exchange.storeMetadata(timeout));
+    }
+
+    @Override
+    public CompletableFuture<Void> fetchMetadata() {
+        return runAsMember(() -> exchange.fetchMetadata().thenRun(() -> {
+            // Without its directory file, a node has only the possibly older metadata of its replica, and no peer to
+            // ask.
+            Route route = directory.getRoutes().findSystemRoute();
+            if (route == null
+                    || (directory.getNodes().equals(List.of(directory.getSelf()))
+                            && route.descriptor().configuration().members().size() > 1)) {
+                throw new OrthantException(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "node " + environment.nodeId() + " has not received the cluster's metadata yet");
+            }
+        }));
     }
 
     @Override
@@ -184,6 +211,10 @@ final class AdminClient implements ClusterAdmin {
     }
 
     private CompletableFuture<Void> sendCommand(AdminCommand command, Duration timeout) {
+        return sendCommand(command, environment.loop().getNanoTime(), timeout);
+    }
+
+    private CompletableFuture<Void> sendCommand(AdminCommand command, long startNanos, Duration timeout) {
         if (resultsByRequestId.size() >= MAX_PENDING_COMMANDS) {
             throw new OrthantException(
                     ErrorCode.OVERLOADED, MAX_PENDING_COMMANDS + " admin operations are in progress");
@@ -191,7 +222,7 @@ final class AdminClient implements ClusterAdmin {
         long requestId = environment.random().nextLong();
         CompletableFuture<Void> result = new CompletableFuture<>();
         resultsByRequestId.put(requestId, result);
-        resendCommand(requestId, command, environment.loop().getNanoTime(), timeout);
+        resendCommand(requestId, command, startNanos, timeout);
         return result;
     }
 

@@ -15,7 +15,11 @@ public sealed interface AdminCommand {
 
     record Resume(String nodeId) implements AdminCommand {}
 
-    record PutMetadata(String key, @Nullable String value) implements AdminCommand {}
+    /** Changes nothing unless {@code key} has {@code expectedValue}. Either way, the reply has the current metadata. */
+    record CompareAndSetMetadata(
+            String key,
+            @Nullable String expectedValue,
+            @Nullable String value) implements AdminCommand {}
 
     record PrepareImport(IdInterval interval, long byteCount) implements AdminCommand {}
 }

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +50,19 @@ public interface ClusterAdmin {
     CompletableFuture<StopSafety> checkSafeToStop(String nodeId);
 
     /**
-     * Sets a replicated metadata value, or removes it if {@code value} is null. On completion this node's {@link
-     * ClusterView#getMetadata} shows the change; other nodes follow within seconds.
+     * Brings {@link ClusterView#getMetadata} up to date, calls {@code newValue} on the loop, and sets {@code key} to the
+     * result unless another call has changed it meanwhile. Null removes it. On completion the view shows which call won.
      */
-    CompletableFuture<Void> putMetadata(String key, @Nullable String value, Duration timeout);
+    CompletableFuture<Void> updateMetadata(String key, Supplier<@Nullable String> newValue, Duration timeout);
+
+    /** Sends this node's metadata to all members, and returns those that have not stored it within {@code timeout}. */
+    CompletableFuture<List<String>> storeMetadataOnAllNodes(Duration timeout);
+
+    /**
+     * Fetches the metadata of the controller, or else of every member that answers within seconds. Fails with {@code
+     * range_unavailable} if this node has no stored metadata, and has not received any.
+     */
+    CompletableFuture<Void> fetchMetadata();
 
     /**
      * Announces that about {@code byteCount} bytes of bulk data follow for {@code interval}, so that ranges are cut and

@@ -40,7 +40,7 @@ public interface ClusterView {
     @Nullable
     NodeInfo findNode(String nodeId);
 
-    /** Returns what {@link ClusterAdmin#putMetadata} stored, up to a few seconds late. Immutable. Any thread may call it. */
+    /** Returns what {@link ClusterAdmin#updateMetadata} stored, up to a few seconds late. Immutable. Any thread may call it. */
     Map<String, String> getMetadata();
 
     /** Adds a listener that runs on the loop after the metadata has changed. Any thread may call it. */

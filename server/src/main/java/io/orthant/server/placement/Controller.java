@@ -211,8 +211,8 @@ final class Controller {
         return switch (pending.request.command()) {
             case AdminCommand.FinishFounding command ->
                 nodeCommands.finishFounding(command) ? directory.createFullDelta() : null;
-            case AdminCommand.PutMetadata command ->
-                nodeCommands.putMetadata(pending, command)
+            case AdminCommand.CompareAndSetMetadata command ->
+                nodeCommands.compareAndSetMetadata(pending, command)
                         ? createDelta(pending, RangeDescriptor.SYSTEM_INTERVAL)
                         : null;
             case AdminCommand.Resume command ->

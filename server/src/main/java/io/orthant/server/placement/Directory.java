@@ -212,7 +212,8 @@ final class Directory {
         }
     }
 
-    private @Nullable Metadata findMetadataAfter(long version) {
+    @Nullable
+    Metadata findMetadataAfter(long version) {
         return metadata.version() > version ? metadata : null;
     }
 

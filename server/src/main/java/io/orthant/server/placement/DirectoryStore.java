@@ -41,7 +41,7 @@ final class DirectoryStore {
 
     private final Environment environment;
     private final Directory directory;
-    private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
+    private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
     private long clusterId;
     private long savedSequence;
     private long savedMembershipVersion;
@@ -88,9 +88,9 @@ final class DirectoryStore {
         });
     }
 
-    /** Completes on the event loop after an attempt to save the directory as it is now. */
-    CompletableFuture<Void> saveNow() {
-        CompletableFuture<Void> result = new CompletableFuture<>();
+    /** Completes on the event loop after an attempt to save the directory as it is now, with whether it succeeded. */
+    CompletableFuture<Boolean> saveNow() {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
         waiters.add(result);
         saveIfChanged();
         return result;
@@ -104,7 +104,7 @@ final class DirectoryStore {
             return;
         }
         isSaving = true;
-        List<CompletableFuture<Void>> servedWaiters = List.copyOf(waiters);
+        List<CompletableFuture<Boolean>> servedWaiters = List.copyOf(waiters);
         waiters.clear();
         StoredDirectory stored = captureDirectory();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
@@ -112,7 +112,7 @@ final class DirectoryStore {
             environment.loop().execute(() -> {
                 isSaving = false;
                 savedSequence = isSaved ? savedSequence : -1;
-                servedWaiters.forEach(waiter -> waiter.complete(null));
+                servedWaiters.forEach(waiter -> waiter.complete(isSaved));
                 if (!waiters.isEmpty()) {
                     saveIfChanged();
                 }

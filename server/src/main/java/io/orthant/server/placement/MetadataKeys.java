@@ -7,7 +7,7 @@ final class MetadataKeys {
     /** Present once every range has its first full set of voters. */
     static final String FOUNDED = "founded";
 
-    /** Precedes the keys of {@link ClusterAdmin#putMetadata}. */
+    /** Precedes the keys of {@link ClusterAdmin#updateMetadata}. */
     static final String USER_PREFIX = "user/";
 
     /** The value of a node's key during and after a drain. */

@@ -5,7 +5,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.policy.ClusterModel;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The admin commands that change the metadata. Each method advances one and returns whether it has ended. */
@@ -53,17 +53,19 @@ final class NodeCommands {
         }
     }
 
-    boolean putMetadata(PendingCommand pending, AdminCommand.PutMetadata command) {
-        Map<String, String> values = directory.getUserMetadata();
+    /** A failed comparison rewrites the current value, which proves that no other controller has replaced this one. */
+    boolean compareAndSetMetadata(PendingCommand pending, AdminCommand.CompareAndSetMetadata command) {
+        String currentValue = directory.getUserMetadata().get(command.key());
+        String value = Objects.equals(currentValue, command.expectedValue()) ? command.value() : currentValue;
         if (pending.completedWriteCount == 0
-                && command.value() != null
-                && values.size() >= MAX_USER_METADATA_ENTRIES
-                && !values.containsKey(command.key())) {
+                && currentValue == null
+                && value != null
+                && directory.getUserMetadata().size() >= MAX_USER_METADATA_ENTRIES) {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the cluster holds at most " + MAX_USER_METADATA_ENTRIES + " metadata entries");
         }
-        return writeOnce(pending, 0, MetadataKeys.USER_PREFIX + command.key(), command.value());
+        return writeOnce(pending, 0, MetadataKeys.USER_PREFIX + command.key(), value);
     }
 
     boolean resumeNode(PendingCommand pending, AdminCommand.Resume command) {

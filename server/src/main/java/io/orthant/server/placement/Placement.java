@@ -30,6 +30,7 @@ public final class Placement {
     private final ReplicaMonitor monitor;
     private final DirectorySync sync;
     private final RangeSurveyor surveyor;
+    private final MetadataExchange exchange;
     private final AdminClient admin;
     private final DirectoryView view;
     private @Nullable Controller controller;
@@ -48,8 +49,9 @@ public final class Placement {
         sync = new DirectorySync(environment, transport, directory, membership, monitor::reportLedRanges);
         surveyor = new RangeSurveyor(environment, transport, directory, sync);
         view = new DirectoryView(directory, sync, () -> membership.hasJoined() && replicas.isStarted());
+        exchange = new MetadataExchange(environment, transport, directory, store, sync);
         admin = new AdminClient(
-                environment, transport, directory, store, membership, sync, surveyor, view::updateReadiness);
+                environment, transport, directory, membership, sync, surveyor, exchange, view::updateReadiness);
     }
 
     /** Gives the transport the stored cluster ID and addresses, so call it on the loop before the replicas start. */
@@ -58,6 +60,7 @@ public final class Placement {
         monitor.start();
         sync.start();
         surveyor.start();
+        exchange.start(() -> findController() != null);
         admin.start();
         new DirectiveExecutor(environment, transport, replicas, directory, sync).start();
         transport.register(NodeReport.class, this::handleReport);

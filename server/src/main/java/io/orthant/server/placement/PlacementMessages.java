@@ -26,7 +26,11 @@ public final class PlacementMessages {
             SurveyRequest.class,
             SurveyReply.class,
             AdminRequest.class,
-            AdminReply.class);
+            AdminReply.class,
+            MetadataRequest.class,
+            MetadataReply.class,
+            StoreMetadataRequest.class,
+            StoreMetadataReply.class);
 
     private PlacementMessages() {}
 
@@ -115,6 +119,19 @@ public final class PlacementMessages {
     public record SurveyRequest(long surveyId, boolean isForController) {}
 
     public record SurveyReply(long surveyId, List<RangeInfo> ranges) {}
+
+    public record MetadataRequest(long roundId, long metadataVersion) {}
+
+    /** {@code metadata} is null unless it is newer than the requester's. */
+    public record MetadataReply(
+            long roundId,
+            boolean isFromController,
+            @Nullable Metadata metadata) {}
+
+    public record StoreMetadataRequest(long roundId, Metadata metadata) {}
+
+    /** The sender's disk has that metadata or newer. {@code memberNodeIds} reveals members that the requester lacks. */
+    public record StoreMetadataReply(long roundId, List<String> memberNodeIds) {}
 
     public record AdminRequest(long requestId, AdminCommand command, long metadataVersion) {}
 

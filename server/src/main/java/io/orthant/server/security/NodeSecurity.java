@@ -114,8 +114,7 @@ public final class NodeSecurity {
         return credentials == null ? null : credentials.nodeClient();
     }
 
-    @Nullable
-    String getAdminTokenHash() {
+    public @Nullable String getAdminTokenHash() {
         return credentials == null ? null : credentials.adminTokenHash();
     }
 }

@@ -1,13 +1,14 @@
 package io.orthant.server.security;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.client.api.Json;
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.security.TokenTable.StoredToken;
+import io.orthant.server.transport.Transport;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -16,7 +17,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -24,36 +24,62 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The API tokens. Their hashes live in the cluster's metadata, of which each node keeps a copy, so authentication needs no
- * other node. A token has 256 random bits, so one round of SHA-256 is enough. Any thread may call this class.
+ * other node. A token has 256 random bits, so one round of SHA-256 is enough. Any thread may call this class, except
+ * {@link #start()}.
  */
 public final class TokenRegistry {
-    private record StoredToken(String sha256, Principal principal) {}
-
-    private record Index(Map<String, String> metadata, Map<String, Principal> principalsByHash) {}
-
     /** Every node receives all metadata, so it must stay small. */
     private static final int MAX_TOKEN_COUNT = 1000;
 
+    /** A node that misses a creation only refuses the token for a moment. */
+    private static final Duration CREATION_STORE_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration REVOCATION_STORE_TIMEOUT = Duration.ofSeconds(3);
     private static final int TOKEN_BYTES = 32;
-    private static final String TOKEN_KEY_PREFIX = "token/";
-    private static final String REVOKED_BOOTSTRAP_KEY_PREFIX = "revoked-bootstrap-token/";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}");
-    private static final Logger LOGGER = LoggerFactory.getLogger(TokenRegistry.class);
 
     private final @Nullable String bootstrapHash;
+    private final EventLoop loop;
     private final ClusterView view;
     private final ClusterAdmin admin;
-    private volatile @Nullable Index cachedIndex;
+    private final RevocationGossip gossip;
+    private final MetadataFreshness freshness;
+    private volatile @Nullable TokenTable cachedTable;
 
-    public TokenRegistry(NodeSecurity security, ClusterView view, ClusterAdmin admin) {
-        this.bootstrapHash = security.getAdminTokenHash();
+    /** @param bootstrapHash the hash of the first admin token; null turns authentication off */
+    public TokenRegistry(
+            @Nullable String bootstrapHash, EventLoop loop, Transport transport, ClusterView view, ClusterAdmin admin) {
+        this.bootstrapHash = bootstrapHash;
+        this.loop = loop;
         this.view = view;
         this.admin = admin;
+        gossip = new RevocationGossip(transport);
+        freshness = new MetadataFreshness(loop, admin);
+        if (bootstrapHash != null) {
+            // A peer sends its greeting only once, and may connect before start().
+            loop.execute(gossip::start);
+        }
+    }
+
+    /** Only the event loop may call it, in the task that loads the stored metadata. */
+    public void start() {
+        if (bootstrapHash != null) {
+            Runnable publishRevocations = () -> gossip.addRevocations(getTable().getRevocations());
+            publishRevocations.run();
+            view.addMetadataListener(publishRevocations);
+            freshness.start();
+        }
+    }
+
+    /**
+     * Completes once this node has asked the others for the token changes that it missed while it was down or paused.
+     * Fails with {@code range_unavailable} while it has no metadata at all.
+     */
+    public CompletableFuture<Void> awaitFreshness() {
+        return bootstrapHash == null ? CompletableFuture.completedFuture(null) : freshness.awaitFreshness();
     }
 
     /** Returns the holder of {@code token}, or null if it is absent, unknown or revoked. */
@@ -61,48 +87,103 @@ public final class TokenRegistry {
         if (bootstrapHash == null) {
             return Principal.ANONYMOUS;
         }
+        if (token == null) {
+            return null;
+        }
         // The lookup's timing depends on the hash only, which tells nothing about a valid token.
-        return token == null ? null : getPrincipalsByHash().get(hashToken(token));
+        String hash = hashToken(token);
+        return gossip.isRevoked(hash) ? null : getTable().getPrincipalsByHash().get(hash);
     }
 
     public List<Principal> listPrincipals() {
-        return getPrincipalsByHash().values().stream()
-                .sorted(Comparator.comparing(Principal::name))
-                .toList();
+        return bootstrapHash == null
+                ? List.of()
+                : getTable().getPrincipalsByHash().values().stream()
+                        .sorted(Comparator.comparing(Principal::name))
+                        .toList();
     }
 
-    /** Returns a new token, which is not stored and cannot be shown again. */
-    public CompletableFuture<String> createToken(String name, Collection<Role> roles, Duration timeout) {
-        requireBootstrapHash();
+    /** Stores the hash of {@code token}, which comes from {@link #generateToken()}. */
+    public CompletableFuture<Void> addToken(String name, String token, Collection<Role> roles, Duration timeout) {
+        String key = TokenTable.getKey(name, requireBootstrapHash());
         if (!NAME.matcher(name).matches()) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST, "name: " + TagNames.describe(name) + " does not match " + NAME);
         }
-        if (name.equals(Principal.BOOTSTRAP.name()) || view.getMetadata().containsKey(TOKEN_KEY_PREFIX + name)) {
-            throw new OrthantException(ErrorCode.CONFLICT, "name: a token named \"" + name + "\" exists already");
+        if (name.equals(Principal.BOOTSTRAP.name())) {
+            throw createNameConflict(name);
         }
-        if (getPrincipalsByHash().size() >= MAX_TOKEN_COUNT) {
-            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_TOKEN_COUNT + " tokens");
-        }
-        String token = generateToken();
-        String createdAt = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
-        Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt);
-        String value = Json.MAPPER
-                .valueToTree(new StoredToken(hashToken(token), principal))
-                .toString();
-        return admin.putMetadata(TOKEN_KEY_PREFIX + name, value, timeout).thenApply(_ -> token);
+        Instant createdAt = Instant.ofEpochMilli(loop.getWallClockMillis()).truncatedTo(ChronoUnit.SECONDS);
+        Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt.toString());
+        StoredToken created = new StoredToken(hashToken(token), principal, null);
+        long startNanos = loop.getNanoTime();
+        return admin.updateMetadata(key, () -> encodeCreation(key, created), timeout)
+                .thenCompose(_ -> {
+                    TokenTable table = getTable();
+                    StoredToken stored = table.findToken(key);
+                    if (stored == null || !stored.sha256().equals(created.sha256())) {
+                        throw createNameConflict(name);
+                    }
+                    table.listExpiredKeys().forEach(expiredKey -> deleteIfExpired(expiredKey, timeout));
+                    return storeOnAllNodes(CREATION_STORE_TIMEOUT, startNanos, timeout);
+                })
+                .thenRun(() -> {});
     }
 
-    /** Revokes a token at once on this node, and within seconds on each node that reaches the controller. */
-    public CompletableFuture<Void> revokeToken(String name, Duration timeout) {
-        String hash = requireBootstrapHash();
-        if (name.equals(Principal.BOOTSTRAP.name())) {
-            return admin.putMetadata(REVOKED_BOOTSTRAP_KEY_PREFIX + hash, "true", timeout);
+    /** Revokes a token, and returns the IDs of the nodes that have not stored the revocation yet. */
+    public CompletableFuture<List<String>> revokeToken(String name, Duration timeout) {
+        String key = TokenTable.getKey(name, requireBootstrapHash());
+        long startNanos = loop.getNanoTime();
+        // Only a revocation changes a valid token, so this one has nothing left to do if another change wins.
+        return admin.updateMetadata(key, () -> encodeRevocation(key, name), timeout)
+                .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, timeout));
+    }
+
+    private String encodeCreation(String key, StoredToken created) {
+        StoredToken current = getTable().findToken(key);
+        if (current != null && current.revocationSequence() == null) {
+            throw createNameConflict(created.principal().name());
         }
-        if (!view.getMetadata().containsKey(TOKEN_KEY_PREFIX + name)) {
+        if (getTable().getPrincipalsByHash().size() >= MAX_TOKEN_COUNT) {
+            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_TOKEN_COUNT + " tokens");
+        }
+        return created.encodeValue();
+    }
+
+    private @Nullable String encodeRevocation(String key, String name) {
+        StoredToken current = getTable().findToken(key);
+        if (current == null) {
             throw new OrthantException(ErrorCode.NOT_FOUND, "name: no token is named " + TagNames.describe(name));
         }
-        return admin.putMetadata(TOKEN_KEY_PREFIX + name, null, timeout);
+        return current.revocationSequence() != null
+                ? view.getMetadata().get(key)
+                : new StoredToken(
+                                current.sha256(),
+                                current.principal(),
+                                getTable().getNextRevocationSequence())
+                        .encodeValue();
+    }
+
+    /** If this fails, the next creation repeats it. */
+    private void deleteIfExpired(String key, Duration timeout) {
+        admin.updateMetadata(
+                key,
+                () -> getTable().listExpiredKeys().contains(key)
+                        ? null
+                        : view.getMetadata().get(key),
+                timeout);
+    }
+
+    private CompletableFuture<List<String>> storeOnAllNodes(
+            Duration storeTimeout, long startNanos, Duration requestTimeout) {
+        // The response must reach a client that gives up at requestTimeout.
+        Duration remaining = requestTimeout.minusNanos(loop.getNanoTime() - startNanos);
+        return admin.storeMetadataOnAllNodes(
+                Duration.ofNanos(Math.clamp(remaining.toNanos() / 4 * 3, 0, storeTimeout.toNanos())));
+    }
+
+    private static OrthantException createNameConflict(String name) {
+        return new OrthantException(ErrorCode.CONFLICT, "name: a token named \"" + name + "\" exists already");
     }
 
     private String requireBootstrapHash() {
@@ -114,43 +195,24 @@ public final class TokenRegistry {
         return bootstrapHash;
     }
 
-    @SuppressWarnings("ReferenceEquality") // The view replaces its immutable map on every change.
-    private Map<String, Principal> getPrincipalsByHash() {
+    private TokenTable getTable() {
         Map<String, String> metadata = view.getMetadata();
-        Index index = cachedIndex;
-        if (index == null || index.metadata() != metadata) {
-            index = new Index(metadata, indexPrincipals(metadata));
-            cachedIndex = index;
+        TokenTable table = cachedTable;
+        if (table == null || !table.isBuiltFrom(metadata)) {
+            table = new TokenTable(metadata, requireBootstrapHash());
+            cachedTable = table;
         }
-        return index.principalsByHash();
-    }
-
-    private Map<String, Principal> indexPrincipals(Map<String, String> metadata) {
-        Map<String, Principal> principals = new HashMap<>();
-        if (bootstrapHash != null && !metadata.containsKey(REVOKED_BOOTSTRAP_KEY_PREFIX + bootstrapHash)) {
-            principals.put(bootstrapHash, Principal.BOOTSTRAP);
-        }
-        metadata.forEach((key, value) -> {
-            if (key.startsWith(TOKEN_KEY_PREFIX)) {
-                try {
-                    StoredToken stored = Json.MAPPER.readValue(value, StoredToken.class);
-                    principals.put(stored.sha256(), stored.principal());
-                } catch (JsonProcessingException e) {
-                    LOGGER.warn("Ignoring {}, which this version cannot read", key);
-                }
-            }
-        });
-        return principals;
+        return table;
     }
 
     /** The prefix lets secret scanners recognize a leaked token. */
-    static String generateToken() {
+    public static String generateToken() {
         byte[] bytes = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(bytes);
         return "orthant_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 
-    static String hashToken(String token) {
+    public static String hashToken(String token) {
         return HexFormat.of().formatHex(Checksums.createSha256().digest(token.getBytes(StandardCharsets.UTF_8)));
     }
 }

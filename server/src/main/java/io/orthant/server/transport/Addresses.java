@@ -3,6 +3,7 @@ package io.orthant.server.transport;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 
 /** Parses {@code host:port} strings. */
 public final class Addresses {
@@ -21,12 +22,12 @@ public final class Addresses {
         throw new IllegalArgumentException("address '" + address + "' is not HOST:PORT");
     }
 
-    /** Parses and resolves {@code address}, which may block. */
-    public static InetSocketAddress resolveAddress(String address) {
+    /** Parses and resolves {@code address}, which may block. An unknown host is no invalid argument: it may resolve later. */
+    public static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
         InetSocketAddress parsed = parseAddress(address);
         InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
         if (resolved.isUnresolved()) {
-            throw new IllegalArgumentException("cannot resolve the host of address '" + address + "'");
+            throw new UnknownHostException("cannot resolve the host of address '" + address + "'");
         }
         return resolved;
     }

@@ -159,6 +159,18 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
+    /** Overtakes the queued frames, and is exempt from the limits of the queue. */
+    void sendGreeting() {
+        Record greeting = transport.getGreeting();
+        if (greeting != null && channel != null && isEstablished && !isClosed) {
+            ByteBuf frame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.MESSAGES);
+            transport.getOptions().codec().encode(greeting, frame);
+            channel.writeAndFlush(Frames.finishFrame(frame));
+            // As on the receiving end, which would otherwise take an idle close for a disconnect.
+            idleTicks = 0;
+        }
+    }
+
     void handleTick() {
         ageTicks++;
         boolean isInTlsHandshake = !isEstablished
@@ -265,6 +277,7 @@ final class Connection extends ByteToMessageDecoder {
                 lane = hello.lane();
                 sendHello();
             }
+            sendGreeting();
             transport.handleEstablished(this, hello);
             isAwaitingReply = queuedBytes > 0;
             flushFrames();

@@ -17,6 +17,7 @@ import io.orthant.server.runtime.Sockets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,6 +75,7 @@ public final class NettyTransport implements Transport {
     private final Map<String, Connection> seedConnectionsByAddress = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private @Nullable Record greeting;
     private long clusterId;
     private long queuedBytes;
     private long nextRejectionLogTime = System.nanoTime();
@@ -164,6 +166,17 @@ public final class NettyTransport implements Transport {
                 }
             }
         }
+    }
+
+    @Override
+    public <M extends Record & JoinMessage> void setGreeting(M message) {
+        greeting = message;
+        List.copyOf(connections).forEach(Connection::sendGreeting);
+    }
+
+    @Nullable
+    Record getGreeting() {
+        return greeting;
     }
 
     TransportOptions getOptions() {
@@ -278,7 +291,7 @@ public final class NettyTransport implements Transport {
             try {
                 InetSocketAddress resolved = Addresses.resolveAddress(address);
                 loop.execute(() -> connectChannel(connection, resolved));
-            } catch (IllegalArgumentException e) {
+            } catch (IllegalArgumentException | UnknownHostException e) {
                 loop.execute(() -> {
                     logRejection(null, e);
                     connection.close(e.toString());

@@ -47,6 +47,12 @@ public interface Transport {
      */
     void setClusterId(long clusterId);
 
+    /**
+     * Sets a message that each peer handles before any message that this node sends to it later, on every lane and after
+     * every reconnection. It replaces the previous greeting.
+     */
+    <M extends Record & JoinMessage> void setGreeting(M message);
+
     /** Marks the messages that may cross a connection before both ends belong to the cluster. */
     interface JoinMessage {}
 }

@@ -19,9 +19,7 @@ import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.http.exchange.Response;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.security.AuditLog;
-import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.security.Role;
-import io.orthant.server.security.SecurityOptions;
 import io.orthant.server.security.TokenRegistry;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,7 +85,7 @@ class HttpServerTest {
                         _ -> CompletableFuture.completedFuture(new Response.Streamed("text/plain", Map.of(), stream))));
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         MeterRegistry metrics = new SimpleMeterRegistry();
-        TokenRegistry tokens = new TokenRegistry(NodeSecurity.load(SecurityOptions.LOOPBACK_ONLY), null, null);
+        TokenRegistry tokens = new TokenRegistry(null, null, null, null, null);
         accessControl = new AccessControl(tokens, false, address);
         RequestRecorder recorder =
                 new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));

@@ -91,7 +91,7 @@ class MembershipTest {
     void firstNodeRejoinsOnAnEmptyDiskWithoutSeeds() {
         PlacementCluster cluster = PlacementCluster.found(4, 3, 0);
         cluster.await(cluster.addUsers("a", new long[] {1, 2, 3}));
-        cluster.await(cluster.getAdmin().putMetadata("key", "value", TIMEOUT));
+        cluster.await(cluster.getAdmin().updateMetadata("key", () -> "value", TIMEOUT));
 
         cluster.killNode("n0");
         cluster.getNode("n0").machine().getDisk().deleteAllFiles();

@@ -176,6 +176,7 @@ public final class SimulatedNetwork {
     private final class Delivery implements Runnable {
         private final SimulatedProcess sender;
         private final long clusterId;
+        private final @Nullable Record greeting;
         private final SimulatedMachine receiver;
         private final byte[] bytes;
         private @Nullable SimulatedProcess process;
@@ -183,6 +184,7 @@ public final class SimulatedNetwork {
         Delivery(SimulatedProcess sender, SimulatedMachine receiver, byte[] bytes) {
             this.sender = sender;
             this.clusterId = sender.getTransport().getClusterId();
+            this.greeting = sender.getTransport().getGreeting();
             this.receiver = receiver;
             this.bytes = bytes;
         }
@@ -198,9 +200,10 @@ public final class SimulatedNetwork {
             }
             SimulatedTransport transport = process.getTransport();
             String senderNodeId = sender.getEnvironment().nodeId();
-            simulation.runNow(
-                    process,
-                    () -> transport.receiveMessage(senderNodeId, clusterId, codec.decode(ByteBuffer.wrap(bytes))));
+            simulation.runNow(process, () -> {
+                transport.receiveGreeting(senderNodeId, clusterId, greeting);
+                transport.receiveMessage(senderNodeId, clusterId, codec.decode(ByteBuffer.wrap(bytes)));
+            });
         }
     }
 

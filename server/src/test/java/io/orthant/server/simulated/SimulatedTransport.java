@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The end of the simulated network that one process uses. */
 public final class SimulatedTransport implements Transport {
@@ -19,6 +20,8 @@ public final class SimulatedTransport implements Transport {
     private final MessageDispatcher dispatcher = new MessageDispatcher();
     private final Set<String> addressedNodeIds = new HashSet<>();
     private final Map<String, Long> reconnectTimeByNodeId = new HashMap<>();
+    private final Map<String, Record> receivedGreetingsByNodeId = new HashMap<>();
+    private @Nullable Record greeting;
     private long clusterId;
 
     SimulatedTransport(SimulatedNetwork network, SimulatedMachine machine, SimulatedProcess process) {
@@ -72,6 +75,22 @@ public final class SimulatedTransport implements Transport {
     @Override
     public void setClusterId(long clusterId) {
         this.clusterId = clusterId;
+    }
+
+    @Override
+    public <M extends Record & JoinMessage> void setGreeting(M message) {
+        greeting = message;
+    }
+
+    @Nullable
+    Record getGreeting() {
+        return greeting;
+    }
+
+    void receiveGreeting(String senderNodeId, long senderClusterId, @Nullable Record message) {
+        if (message != null && !message.equals(receivedGreetingsByNodeId.put(senderNodeId, message))) {
+            receiveMessage(senderNodeId, senderClusterId, message);
+        }
     }
 
     long getClusterId() {

@@ -135,6 +135,20 @@ class NettyTransportTest {
     }
 
     @Test
+    void deliversTheGreetingBeforeLaterMessages() throws Exception {
+        Endpoint first = new Endpoint("n1", 7);
+        Endpoint second = new Endpoint("n2", 7);
+        // Once before the connection exists, and once on the open connection.
+        for (int number = 0; number < 2; number++) {
+            Join greeting = new Join(number);
+            first.runOnLoop(() -> first.transport.setGreeting(greeting));
+            first.sendFirstMessage(second, createData(number));
+            assertThat(second.messages.take()).isEqualTo(greeting);
+            assertThat(second.takeData().number()).isEqualTo(number);
+        }
+    }
+
+    @Test
     void carriesTheLargestEntry() throws Exception {
         byte[] payload = new byte[65 << 20];
         new SplittableRandom(1).nextBytes(payload);

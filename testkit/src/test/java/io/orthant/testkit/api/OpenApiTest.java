@@ -15,9 +15,6 @@ import io.orthant.server.node.NodeCore;
 import io.orthant.server.node.WireFormat;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.security.NodeSecurity;
-import io.orthant.server.security.SecurityOptions;
-import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
 import java.io.IOException;
@@ -57,7 +54,7 @@ class OpenApiTest {
         Environment environment = process.getEnvironment();
         PlacementOptions placement = new PlacementOptions("n1:1", "http://n1", "", List.of());
         NodeCore core =
-                new NodeCore(environment, process.getTransport(), new NodeCore.Options(placement, false, false));
+                new NodeCore(environment, process.getTransport(), new NodeCore.Options(placement, false, false, null));
         BackupCoordinator backups = new BackupCoordinator(
                 environment,
                 process.getTransport(),
@@ -70,12 +67,12 @@ class OpenApiTest {
                 new NodeServices(
                         core.getView(),
                         core.getAdmin(),
+                        core.getTokens(),
                         core.getQueries(),
                         core.getWrites(),
                         core.getTagOperations(),
                         null,
                         backups),
-                new TokenRegistry(NodeSecurity.load(SecurityOptions.LOOPBACK_ONLY), core.getView(), core.getAdmin()),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     }
 }

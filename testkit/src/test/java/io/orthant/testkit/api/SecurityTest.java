@@ -18,6 +18,7 @@ import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -127,22 +129,40 @@ class SecurityTest {
     void tokenWorksOnEveryNodeUntilItIsRevoked() {
         ApiClient local = createClient("temporary", "count");
         ApiClient remote = new ApiClient(http, cluster.getUrl("n3"), local.token());
-        Waits.waitUntil(
-                "n3 accepts the token",
-                TIMEOUT,
-                () -> remote.get("/v1/identity").status() == 200);
+        remote.get("/v1/identity").expectSuccess();
         assertThat(admin.get("/v1/admin/tokens").getText())
                 .contains("temporary")
                 .doesNotContain(local.token());
         admin.post("/v1/admin/tokens", "{'name': 'temporary', 'roles': ['admin']}")
                 .expectProblem(409, "conflict", "exists");
-        admin.post("/v1/admin/tokens/revoke", "{'name': 'temporary'}").expectJson("{}");
+        revokeToken("n1", "temporary").expectJson("{'pending_node_ids': []}");
         local.get("/v1/identity").expectProblem(401, "unauthenticated", "revoked");
-        Waits.waitUntil(
-                "n3 refuses the token",
-                TIMEOUT,
-                () -> remote.get("/v1/identity").status() == 401);
-        admin.post("/v1/admin/tokens/revoke", "{'name': 'temporary'}").expectProblem(404, "not_found", "temporary");
+        remote.get("/v1/identity").expectProblem(401, "unauthenticated", "revoked");
+        assertThat(cluster.getClient().getAdmin().revokeToken("temporary")).isEmpty();
+        assertThat(admin.get("/v1/admin/tokens").getText()).doesNotContain("temporary");
+        revokeToken("n1", "never-created").expectProblem(404, "not_found", "never-created");
+    }
+
+    @Test
+    void revocationStopsRequestsInProgress() throws IOException {
+        // The text of these IDs is larger than the sockets' buffers.
+        String userIds = LongStream.range(1L << 62, (1L << 62) + 1_000_000)
+                .mapToObj(Long::toString)
+                .collect(Collectors.joining("\n"));
+        admin.post("/v1/import?format=ids&tag=large", userIds).expectSuccess();
+        String token = cluster.getClient().getAdmin().createToken("streaming", "export", "write");
+        try (Socket export = startRequest(token, "/v1/export", "{\"expression\": \"large\", \"format\": \"text\"}", 0);
+                Socket upload = startRequest(token, "/v1/import?format=ids&tag=a", "3", 1);
+                Socket deletion = startRequest(token, "/v1/users/delete", "{\"user_ids\": [1]}", 1)) {
+            assertThat(export.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            revokeToken("n1", "streaming").expectSuccess();
+            assertThat(export.getInputStream().readAllBytes().length).isLessThan(userIds.length());
+            for (Socket socket : List.of(upload, deletion)) {
+                socket.getOutputStream().write('\n');
+                assertThat(socket.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 401");
+            }
+        }
+        admin.post("/v1/count", "{'expression': 'a'}").expectJson("{'count': 2}");
     }
 
     @Test
@@ -231,6 +251,26 @@ class SecurityTest {
                 .getJson()
                 .get("token")
                 .asText());
+    }
+
+    private static ApiClient.Reply revokeToken(String nodeId, String name) {
+        return new ApiClient(http, cluster.getUrl(nodeId), admin.token())
+                .post("/v1/admin/tokens/revoke", "{'name': '%s'}".formatted(name));
+    }
+
+    /** Sends a POST request without the last {@code missingByteCount} bytes of its body. */
+    private static Socket startRequest(String token, String target, String bodyStart, int missingByteCount)
+            throws IOException {
+        Socket socket = createContext(null).getSocketFactory().createSocket();
+        socket.setReceiveBufferSize(64 << 10);
+        socket.setSoTimeout((int) TIMEOUT.toMillis());
+        socket.connect(new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), URI.create(admin.url()).getPort()));
+        String request =
+                "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(target, token, bodyStart.length() + missingByteCount, bodyStart);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        return socket;
     }
 
     /** In TLS 1.3 a refusal is an alert at the first read. An accepted peer that stays silent is closed normally. */

@@ -24,6 +24,7 @@ final class SeedRun {
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final CheckedCluster clients;
+    private final TokenChanges tokens;
     private final RandomGenerator random;
     private final boolean checksRestores;
     private boolean hasUndetectableRollback;
@@ -44,6 +45,7 @@ final class SeedRun {
         maxLatencyNanos = LATENCY_NANOS[random.nextInt(LATENCY_NANOS.length)];
         simulation.getNetwork().setMaxLatencyNanos(maxLatencyNanos);
         clients = new CheckedCluster(cluster);
+        tokens = new TokenChanges(cluster, statistics);
     }
 
     Simulation getSimulation() {
@@ -84,6 +86,7 @@ final class SeedRun {
                 statistics,
                 faults::handleAcknowledgement);
         workload.start();
+        tokens.start();
         // With fewer than three nodes, no range tolerates the loss of one.
         boolean isRedundant = settings.nodeCount() >= 3;
         if (isRedundant && maxLatencyNanos <= MAX_AVAILABILITY_LATENCY_NANOS && random.nextBoolean()) {
@@ -107,10 +110,12 @@ final class SeedRun {
         tracePhase("recovery");
         faults.stop();
         workload.stop();
+        tokens.stop();
         cluster.waitUntilNoDefect(
                 () -> workload.hasPendingWrite() ? "a write is not acknowledged" : null, Duration.ofSeconds(90));
         cluster.waitUntilRecovered();
         clients.checkAllData();
+        cluster.waitUntilNoDefect(tokens::findStaleNode, Duration.ofSeconds(90));
         if (random.nextInt(4) == 0) {
             cluster.waitUntilNoDefect(cluster::findLeak, Duration.ofSeconds(90));
         }
@@ -191,6 +196,7 @@ final class SeedRun {
             rollback.observeEvidence(hasLaggard ? laggard.getNodeId() : null);
         }
         stoppedNodes.forEach(node -> node.getMachine().cutPower());
+        tokens.recordStateLoss(target);
         injector.restartWithLoss(loss, random);
         stoppedNodes.forEach(SimulatedNode::start);
         if (!hasLocalEvidence) {

@@ -8,6 +8,7 @@ import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaStatus;
+import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
@@ -32,6 +33,8 @@ final class SimulatedCluster {
             return new Settings(nodeCount, heapBytes, PlacementOptions.DEFAULT_RANGE_BYTES, false, false);
         }
     }
+
+    static final String BOOTSTRAP_TOKEN = "bootstrap-token";
 
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
     private static final int MAX_LOG_FILE_COUNT = 8;
@@ -68,7 +71,8 @@ final class SimulatedCluster {
             SimulatedNode node = new SimulatedNode(
                     simulation,
                     machine,
-                    new NodeCore.Options(placement, false, settings.usesRelays),
+                    new NodeCore.Options(
+                            placement, false, settings.usesRelays, TokenRegistry.hashToken(BOOTSTRAP_TOKEN)),
                     settings.heapBytes,
                     invariants::watchNode);
             nodes.add(node);

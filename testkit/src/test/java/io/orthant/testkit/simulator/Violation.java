@@ -23,6 +23,8 @@ final class Violation extends AssertionError {
         ISOLATION,
         /** A count fails or takes a second while only one node has a fault. */
         AVAILABILITY,
+        /** A revoked token is accepted by a node that must know of the revocation, or two valid tokens share a name. */
+        TOKEN,
         /** The cluster does not recover after the faults end. */
         LIVENESS
     }

@@ -1,5 +1,7 @@
 package io.orthant.server.http.endpoint;
 
+import io.orthant.client.api.CreatedToken;
+import io.orthant.client.api.RevocationResponse;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
@@ -37,10 +39,7 @@ public final class TokenEndpoints {
                         Execution.AUDITED,
                         _ -> CompletableFuture.completedFuture(Map.of("tokens", tokens.listPrincipals()))),
                 ClusterEndpoints.createCommand("tokens", this::createToken, Fields.NAME, Fields.ROLES),
-                ClusterEndpoints.createCommand(
-                        "tokens/revoke",
-                        (parameters, timeout) -> tokens.revokeToken(parameters.require(Fields.NAME), timeout),
-                        Fields.NAME));
+                ClusterEndpoints.createCommand("tokens/revoke", this::revokeToken, Fields.NAME));
     }
 
     private CompletableFuture<?> createToken(Parameters parameters, Duration timeout) {
@@ -48,7 +47,12 @@ public final class TokenEndpoints {
         if (roles.isEmpty()) {
             throw Parameters.createError("roles: expected at least one role but found none");
         }
-        return tokens.createToken(parameters.require(Fields.NAME), roles, timeout)
-                .thenApply(token -> Map.of("token", token));
+        String token = TokenRegistry.generateToken();
+        return tokens.addToken(parameters.require(Fields.NAME), token, roles, timeout)
+                .thenApply(_ -> new CreatedToken(token));
+    }
+
+    private CompletableFuture<?> revokeToken(Parameters parameters, Duration timeout) {
+        return tokens.revokeToken(parameters.require(Fields.NAME), timeout).thenApply(RevocationResponse::new);
     }
 }

@@ -5,16 +5,23 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.server.security.Principal;
 import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Decides from a request's headers whether it may proceed. */
+/** Decides from a request's headers whether it may proceed, and whether it may go on after each wait. */
 public final class AccessControl {
     private static final String BEARER_PREFIX = "Bearer ";
+
+    /** The only operation of a node that has no metadata. It changes nothing if a seed belongs to a cluster. */
+    private static final String INIT_PATH = "/v1/admin/init";
 
     private final TokenRegistry tokens;
     private final boolean isAuthenticationEnabled;
@@ -41,11 +48,12 @@ public final class AccessControl {
         String token = findBearerToken(headers);
         Principal principal = tokens.findPrincipal(token);
         if (principal == null) {
-            throw new OrthantException(
-                    ErrorCode.UNAUTHENTICATED,
-                    token == null
-                            ? "the request needs the header \"Authorization: Bearer TOKEN\""
-                            : "the token is unknown or revoked");
+            // Clients give up after a 401, and the token may have been created while this node was down.
+            if (token != null && awaitFreshness(endpoint).state() != Future.State.SUCCESS) {
+                throw createUnavailableError(
+                        endpoint, "the token is unknown or revoked, or this node has not received it yet");
+            }
+            throw createUnauthenticatedError(token);
         }
         request.setPrincipal(principal);
         if (!principal.hasRole(role)) {
@@ -54,6 +62,57 @@ public final class AccessControl {
                     endpoint.getName() + " needs the role \"" + role.getWireName() + "\", which the token \""
                             + principal.name() + "\" does not have");
         }
+    }
+
+    /** Completes once this node knows what the reachable nodes know of revocations. That is normally at once. */
+    CompletableFuture<Void> awaitFreshness(Endpoint endpoint) {
+        if (endpoint.role() == null || endpoint.path().equals(INIT_PATH)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return tokens.awaitFreshness().exceptionally(failure -> {
+            throw createUnavailableError(
+                    endpoint, OrthantException.from(failure).getDetail());
+        });
+    }
+
+    /** Throws {@code unauthenticated} if the token of an authorized request has been revoked since. */
+    void checkNotRevoked(Request request) {
+        if (isAuthenticationEnabled && request.getPrincipal() != null) {
+            String token = findBearerToken(request.getHead().headers());
+            if (tokens.findPrincipal(token) == null) {
+                throw createUnauthenticatedError(token);
+            }
+        }
+    }
+
+    /**
+     * Withholds the result or error of a read whose token was revoked meanwhile; the replies of the replicas may have been
+     * this node's first notice. A change has already happened, so its caller gets the true outcome.
+     */
+    CompletableFuture<?> guardResult(Request request, Endpoint endpoint, CompletableFuture<?> result) {
+        if (!isAuthenticationEnabled || (endpoint.role() != Role.COUNT && endpoint.role() != Role.EXPORT)) {
+            return result;
+        }
+        return result.handle((value, _) -> value).thenCompose(value -> {
+            // The writer of a stream checks before each block, and must get the stream to close it.
+            if (!(value instanceof Response.Streamed)) {
+                checkNotRevoked(request);
+            }
+            return result;
+        });
+    }
+
+    private static OrthantException createUnauthenticatedError(@Nullable String token) {
+        return new OrthantException(
+                ErrorCode.UNAUTHENTICATED,
+                token == null
+                        ? "the request needs the header \"Authorization: Bearer TOKEN\""
+                        : "the token is unknown or revoked");
+    }
+
+    private static OrthantException createUnavailableError(Endpoint endpoint, String detail) {
+        FailedRange.Outcome outcome = endpoint.role() == Role.WRITE ? FailedRange.Outcome.REJECTED : null;
+        return new OrthantException(ErrorCode.RANGE_UNAVAILABLE, detail, List.of(new FailedRange(0, null, outcome)));
     }
 
     private static @Nullable String findBearerToken(HttpHeaders headers) {

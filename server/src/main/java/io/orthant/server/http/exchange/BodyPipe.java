@@ -2,6 +2,7 @@ package io.orthant.server.http.exchange;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,6 +65,10 @@ final class BodyPipe extends InputStream {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException("interrupted while waiting for the request body");
             }
+        }
+        if (failure != null && failure.getCode() == ErrorCode.UNAUTHENTICATED) {
+            // Readers report an IOException as invalid input.
+            throw failure;
         }
         if (failure != null) {
             throw new IOException(failure.getDetail(), failure);

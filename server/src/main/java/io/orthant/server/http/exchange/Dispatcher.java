@@ -116,7 +116,12 @@ public final class Dispatcher {
         } else {
             executor = body.readableBytes() > Request.SMALL_REQUEST_BYTES ? parsingExecutor : Runnable::run;
         }
-        return CompletableFuture.supplyAsync(() -> runHandler(request, endpoint, body), executor)
+        return accessControl
+                .awaitFreshness(endpoint)
+                .thenRunAsync(() -> accessControl.checkNotRevoked(request), request.getConnectionExecutor())
+                .thenApplyAsync(
+                        _ -> accessControl.guardResult(request, endpoint, runHandler(request, endpoint, body)),
+                        executor)
                 .thenCompose(result -> result.thenApplyAsync(
                         value -> JsonResponses.encodeResult(value, request.getParameters()),
                         isInline ? request.getConnectionExecutor() : blockingExecutor))
@@ -135,6 +140,11 @@ public final class Dispatcher {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Throws {@code unauthenticated} if a stream has outlived its token. */
+    void checkNotRevoked(Request request) {
+        accessControl.checkNotRevoked(request);
     }
 
     /** Runs {@code action} on the connection's thread once the audit log has the outcome, if it needs it. */

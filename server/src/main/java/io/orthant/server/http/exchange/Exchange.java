@@ -113,6 +113,13 @@ final class Exchange {
             abortRequest(toDecodingError(content));
             return;
         }
+        if (pipe != null && !isResponding) {
+            try {
+                dispatcher.checkNotRevoked(request);
+            } catch (OrthantException e) {
+                pipe.abort(e);
+            }
+        }
         isRequestComplete = content instanceof LastHttpContent;
         if (isResponding) {
             // The rest of a refused body is discarded: closing now could reset the connection before the client reads.

@@ -80,6 +80,7 @@ final class ResponseWriter {
         connection.setTimeout(null);
         response.stream()
                 .readBlock()
+                .whenComplete((_, _) -> dispatcher.checkNotRevoked(request))
                 .whenCompleteAsync(
                         (block, failure) -> {
                             if (failure != null) {

@@ -1,0 +1,215 @@
+package io.orthant.testkit.simulator;
+
+import static io.orthant.testkit.simulator.SimulatedCluster.BOOTSTRAP_TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.node.NodeCore;
+import io.orthant.server.placement.PlacementMessages;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.security.Role;
+import io.orthant.server.security.TokenRegistry;
+import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Revocations that race with other changes, or that some of five nodes miss. */
+class TokenScenarioTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String NAME = "analyst";
+    private static final String TOKEN = "secret";
+
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(5, 16 << 20));
+    private final Simulation simulation = cluster.getSimulation();
+    private SimulatedNode controller;
+
+    /** The two nodes without a replica of the system range. */
+    private List<SimulatedNode> minority;
+
+    private SimulatedNode target;
+
+    @BeforeEach
+    void foundCluster() {
+        cluster.initialize();
+        controller = cluster.findLeader(RangeDescriptor.SYSTEM_RANGE_ID);
+        minority = cluster.getNodes().stream()
+                .filter(node -> node.findReplica(RangeDescriptor.SYSTEM_RANGE_ID) == null)
+                .toList();
+        target = minority.getFirst();
+        simulation.awaitResult(addToken(controller, NAME, TOKEN));
+    }
+
+    @Test
+    void oneOfConcurrentCreationsWins() {
+        List<CompletableFuture<Void>> creations = cluster.getNodes().stream()
+                .map(node -> addToken(node, "shared", node.getNodeId()))
+                .toList();
+        simulation.runFor(TIMEOUT);
+        assertThat(creations)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(4)
+                .allMatch(creation -> awaitErrorCode(creation) == ErrorCode.CONFLICT);
+    }
+
+    @Test
+    void cutOffMajorityOfARangeIsPendingAndRefusesOnceItHearsAnything() {
+        for (SimulatedNode node : minority) {
+            if (node.findReplica(0) == null) {
+                String sourceNodeId = cluster.collectDescriptors().get(0L).configuration().getVoters().stream()
+                        .filter(member -> !minority.contains(cluster.getNode(member.nodeId())))
+                        .findFirst()
+                        .orElseThrow()
+                        .nodeId();
+                callNode(controller, core -> core.getAdmin().move(0, sourceNodeId, node.getNodeId(), TIMEOUT));
+            }
+        }
+        List<String> minorityIds =
+                minority.stream().map(SimulatedNode::getNodeId).toList();
+        simulation
+                .getNetwork()
+                .setInterceptor((sender, receiver, _) ->
+                        minorityIds.contains(sender) == minorityIds.contains(receiver) ? 0 : Interceptor.DROP);
+        assertThat(revokeToken(NAME)).isEqualTo(minorityIds);
+        simulation.runFor(Duration.ofSeconds(40));
+        assertThat(revokeToken(NAME)).isEqualTo(minorityIds);
+        assertThat(isAccepted(target, BOOTSTRAP_TOKEN)).isTrue();
+        callNode(target, core -> core.getQueries().count("ALL", new ReadOptions(IdInterval.ALL, true, 5000)));
+
+        // Only one of the two reconnects, and no metadata arrives.
+        String isolatedId = minority.getLast().getNodeId();
+        simulation
+                .getNetwork()
+                .setInterceptor((sender, receiver, message) -> PlacementMessages.TYPES.contains(message.getClass())
+                                || (receiver.equals(isolatedId) && !minorityIds.contains(sender))
+                        ? Interceptor.DROP
+                        : 0);
+        callNode(controller, core -> core.getQueries().count("ALL", new ReadOptions(IdInterval.ALL, true, 5000)));
+        callNode(
+                minority.getLast(),
+                core -> core.getQueries().count("ALL", new ReadOptions(IdInterval.ALL, true, 5000)));
+        assertThat(minority).noneMatch(node -> isAccepted(node, TOKEN));
+
+        simulation.getNetwork().setInterceptor(null);
+        assertThat(revokeToken(NAME)).isEmpty();
+    }
+
+    @Test
+    void nodeThatWasDownRefusesItsFirstRequestWithoutAController() {
+        target.getMachine().killProcess();
+        assertThat(revokeToken(NAME)).containsExactly(target.getNodeId());
+        cluster.getNodes().stream().filter(node -> !minority.contains(node)).forEach(SimulatedNode::pause);
+        target.start();
+        assertThat(isAccepted(target, TOKEN)).isFalse();
+        assertThat(isAccepted(target, BOOTSTRAP_TOKEN)).isTrue();
+    }
+
+    @Test
+    void pausedControllerRefusesItsFirstRequest() {
+        controller.pause();
+        List<String> pendingNodeIds = callNode(target, core -> core.getTokens().revokeToken(NAME, TIMEOUT));
+        assertThat(pendingNodeIds).containsExactly(controller.getNodeId());
+        assertThat(controller.findCore().getTokens().awaitFreshness()).isNotDone();
+        controller.resume();
+        assertThat(isAccepted(controller, TOKEN)).isFalse();
+    }
+
+    @Test
+    void nodeWithAFullDiskIsPending() {
+        target.getMachine().getDisk().setFreeBytes(0);
+        assertThat(revokeToken(NAME)).containsExactly(target.getNodeId());
+    }
+
+    @Test
+    void nodeWithAnEmptyDiskRefusesARevokedBootstrapToken() {
+        assertThat(revokeToken("bootstrap")).isEmpty();
+        target.getMachine().killProcess();
+        target.getMachine().getDisk().deleteAllFiles();
+        checkRefusesBootstrapTokenAfterRestart(target);
+    }
+
+    @Test
+    void nodeWithoutItsDirectoryFileRefusesARevokedBootstrapToken() {
+        assertThat(revokeToken("bootstrap")).isEmpty();
+        target.getMachine().killProcess();
+        target.getMachine().getDisk().deleteFile("cluster-directory");
+        checkRefusesBootstrapTokenAfterRestart(target);
+    }
+
+    @Test
+    void readsTheEntriesOfDiskFormat1() {
+        putMetadata("token/old", """
+                {"sha256":"%s","principal":{"name":"old","roles":["export"],"created_at":"2027-01-01T00:00:00Z"}}""".formatted(TokenRegistry.hashToken("old-secret")));
+        putMetadata("revoked-bootstrap-token/" + TokenRegistry.hashToken("replaced-token"), "true");
+        assertThat(isAccepted(controller, "old-secret")).isTrue();
+        assertThat(isAccepted(controller, BOOTSTRAP_TOKEN)).isTrue();
+        putMetadata("revoked-bootstrap-token/" + TokenRegistry.hashToken(BOOTSTRAP_TOKEN), "true");
+        assertThat(isAccepted(controller, BOOTSTRAP_TOKEN)).isFalse();
+    }
+
+    @Test
+    void storedHashIsNotTheTokenAndDoesNotAuthenticate() {
+        assertThat(target.findCore().getTokens().findPrincipal(TOKEN).roles()).containsExactly(Role.EXPORT);
+        assertThat(target.findCore().getView().getMetadata().toString())
+                .contains(TokenRegistry.hashToken(TOKEN))
+                .doesNotContain(TOKEN);
+        assertThat(isAccepted(target, TokenRegistry.hashToken(TOKEN))).isFalse();
+    }
+
+    @Test
+    void deletesTheOldestRevokedEntriesExceptThatOfTheBootstrapToken() {
+        revokeToken("bootstrap");
+        revokeToken(NAME);
+        for (int index = 0; index < 520; index++) {
+            simulation.awaitResult(addToken(controller, "job-" + index, "secret-" + index));
+            revokeToken("job-" + index);
+        }
+        assertThat(controller.findCore().getView().getMetadata().size()).isBetween(500, 502);
+        assertThat(List.of(BOOTSTRAP_TOKEN, TOKEN, "secret-519")).noneMatch(token -> isAccepted(target, token));
+    }
+
+    private void checkRefusesBootstrapTokenAfterRestart(SimulatedNode node) {
+        simulation.getNetwork().isolateNode(node.getNodeId());
+        simulation.runFor(Duration.ofSeconds(1));
+        node.start();
+        assertThat(awaitErrorCode(node.findCore().getTokens().awaitFreshness())).isEqualTo(ErrorCode.RANGE_UNAVAILABLE);
+        simulation.getNetwork().healLinks();
+        cluster.waitUntilRecovered();
+        assertThat(isAccepted(node, BOOTSTRAP_TOKEN)).isFalse();
+        assertThat(isAccepted(node, TOKEN)).isTrue();
+    }
+
+    private static CompletableFuture<Void> addToken(SimulatedNode node, String name, String token) {
+        return node.findCore().getTokens().addToken(name, token, List.of(Role.EXPORT), TIMEOUT);
+    }
+
+    private List<String> revokeToken(String name) {
+        return callNode(controller, core -> core.getTokens().revokeToken(name, TIMEOUT));
+    }
+
+    private void putMetadata(String key, String value) {
+        callNode(controller, core -> core.getAdmin().updateMetadata(key, () -> value, TIMEOUT));
+    }
+
+    private boolean isAccepted(SimulatedNode node, String token) {
+        TokenRegistry tokens = node.findCore().getTokens();
+        return simulation.awaitResult(tokens.awaitFreshness().thenApply(_ -> tokens.findPrincipal(token) != null));
+    }
+
+    private ErrorCode awaitErrorCode(CompletableFuture<?> future) {
+        return simulation.awaitResult(
+                future.handle((_, failure) -> OrthantException.from(failure).getCode()));
+    }
+
+    private <T> T callNode(SimulatedNode node, Function<NodeCore, CompletableFuture<T>> request) {
+        return simulation.awaitResult(request.apply(node.findCore()));
+    }
+}
