@@ -41,7 +41,11 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     private static final long SUGGESTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** {@code unverifiedTags} are the operands that only unavailable ranges outside the interval might know. */
-    record Answer(JobResult result, List<String> unverifiedTags) {
+    record Answer(ConsistentRead.Result read, List<String> unverifiedTags) {
+        JobResult result() {
+            return read.jobResult();
+        }
+
         /** Responses omit the field when it is empty. */
         @Nullable
         List<String> findUnverifiedTags() {
@@ -68,54 +72,74 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         return new CheckedJob(job, checkedOperands, isCheap);
     }
 
+    /** Returns a job whose pinned versions also agree on all tags with {@code prefix}. */
+    CheckedJob withListedPrefix(String prefix) {
+        return new CheckedJob(job.withListedPrefix(prefix), operands, isCheap);
+    }
+
     CompletableFuture<Answer> run(ReadContext context) {
-        return run(context, isCheap ? Query.Mode.SHARED : Query.Mode.BULK, Job.NO_PIN);
+        return run(context, isCheap ? Query.Mode.SHARED : Query.Mode.BULK, false);
     }
 
     /** Runs the job over the request's interval. If it succeeds, the caller must release the pin. */
-    CompletableFuture<Answer> run(ReadContext context, Query.Mode mode, long pinId) {
-        return context.runJob(
-                        pinId == Job.NO_PIN ? job : job.withPin(pinId),
-                        context.options().interval(),
-                        mode)
-                .thenCompose(result -> {
-                    if (result.missingOperands().length == 0) {
-                        return CompletableFuture.completedFuture(new Answer(result, List.of()));
-                    }
-                    return verifyMissing(context, selectMissing(operands, result))
-                            .thenApply(unverified -> new Answer(result, unverified))
-                            .whenComplete((_, failure) -> {
-                                if (failure != null) {
-                                    context.releasePin(pinId, result.tiles());
-                                }
-                            });
-                });
+    CompletableFuture<Answer> run(ReadContext context, Query.Mode mode, boolean isPinned) {
+        return runAttempt(new ConsistentRead(context, job, context.options().interval(), mode, isPinned), ReadVersion.INITIAL, 1);
     }
 
-    private static CompletableFuture<List<String>> verifyMissing(ReadContext context, List<Operand> missing) {
+    private CompletableFuture<Answer> runAttempt(ConsistentRead reader, ReadVersion minimum, int attemptCount) {
+        ReadVersion required = reader.context().options().version();
+        return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum).thenCompose(read -> {
+            if (required != null) {
+                read.requireVersion(reader.context(), required, ErrorCode.CONFLICT);
+            }
+            if (read.jobResult().missingOperands().length == 0) {
+                return CompletableFuture.completedFuture(new Answer(read, List.of()));
+            }
+            return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    read.releasePin(reader.context());
+                }
+            });
+        });
+    }
 
+    private CompletableFuture<Answer> verifyMissing(ConsistentRead reader, ConsistentRead.Result read, int attemptCount) {
+        ReadContext context = reader.context();
+        List<Operand> missing = selectMissing(operands, read.jobResult());
         // Only this job looks every operand up in every range. It gets half of the remaining time, so that ranges
         // outside the interval cannot make the query fail (P4).
         Job check = new Job(
-                Job.Kind.CHECK_TAGS, missing.stream().map(Operand::toExpression).toList(), missing.size(), Job.NO_PIN);
+                Job.Kind.CHECK_TAGS, missing.stream().map(Operand::toExpression).toList(), missing.size(), Job.NO_PIN, null, read.version().committedIds());
         return context.withTimeout((context.deadlineNanos() - context.getNanoTime()) / 2)
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
                 .thenCompose(result -> {
-                    List<Operand> stillMissing = selectMissing(missing, result);
-                    // A query over all IDs has heard from every range, so it has no unverified tags.
-                    boolean isConclusive = result.status() == JobResult.Status.COMPLETE;
-                    if (!isConclusive
-                            && !stillMissing.isEmpty()
-                            && context.options().interval().equals(IdInterval.ALL)) {
-                        throw context.createFailure(result);
+                    String newerTag = read.version().findNewerTag(result.digest());
+                    if (newerTag == null) {
+                        return listUnverifiedTags(context, selectMissing(missing, result), result)
+                                .thenApply(unverified -> new Answer(read, unverified));
                     }
-                    if (isConclusive && !stillMissing.isEmpty()) {
-                        return rejectUnknown(context, stillMissing);
+                    // A tag that a save has created since the first round would otherwise count as known and empty.
+                    if (attemptCount == ConsistentRead.MAX_ATTEMPT_COUNT) {
+                        throw ConsistentRead.createTagIncomplete(newerTag);
                     }
-                    return CompletableFuture.completedFuture(stillMissing.stream()
-                            .map(operand -> operand.isPrefix() ? operand.name() + "*" : operand.name())
-                            .toList());
+                    read.releasePin(context);
+                    context.services().tagRetryCounter().increment();
+                    return runAttempt(reader, read.version().addOperations(result.digest()), attemptCount + 1);
                 });
+    }
+
+    private static CompletableFuture<List<String>> listUnverifiedTags(ReadContext context, List<Operand> missing, JobResult check) {
+        // A query over all IDs has heard from every range, so it has no unverified tags.
+        boolean isConclusive = check.status() == JobResult.Status.COMPLETE;
+        if (!isConclusive && !missing.isEmpty() && context.options().interval().equals(IdInterval.ALL)) {
+            throw context.createFailure(check);
+        }
+        if (isConclusive && !missing.isEmpty()) {
+            return rejectUnknown(context, missing);
+        }
+        return CompletableFuture.completedFuture(missing.stream()
+                .map(operand -> operand.isPrefix() ? operand.name() + "*" : operand.name())
+                .toList());
     }
 
     private static List<Operand> selectMissing(List<Operand> operands, JobResult result) {

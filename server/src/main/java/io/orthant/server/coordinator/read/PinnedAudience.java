@@ -23,10 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ranges in which an audience has users, each read block by block from one pinned version (I3). If a version is lost,
  * the range is pinned again, possibly as several ranges; a cursor in its middle goes on only if the version is the same.
- * Only the event loop may call it.
+ * All ranges agree on the saves, replaces and drops of the audience's tags. Only the event loop may call it.
  */
 final class PinnedAudience {
-    /** {@code pinId} is {@link Job#NO_PIN} for a range that is pinned only when a cursor reaches it. */
     private record Part(Tile tile, long pinId) {}
 
     /** Reads the audience in ascending order, one block at a time. */
@@ -65,9 +64,6 @@ final class PinnedAudience {
                 return CompletableFuture.completedFuture(null);
             }
             Part part = entry.getValue();
-            if (part.pinId() == Job.NO_PIN) {
-                return pinAgain(part, context).thenCompose(_ -> readBlock(maxIdCount, context, failureCount));
-            }
             PinnedVersion version = part.tile().toPinnedVersion();
             long fromId = Math.max(nextId, version.interval().firstId());
             CompletableFuture<Response> response = new CompletableFuture<>();
@@ -115,6 +111,7 @@ final class PinnedAudience {
     }
 
     private final String expression;
+    private final ReadVersion readVersion;
     private final boolean isSummarized;
     private final NavigableMap<Long, Part> partsByLastId = new TreeMap<>();
     private final Map<Long, List<Tile>> tilesByPinId = new LinkedHashMap<>();
@@ -122,14 +119,15 @@ final class PinnedAudience {
     private boolean isClosed;
 
     /**
-     * @param tiles the result of counting {@code expression} with {@code pinId}
+     * @param count the result of counting {@code expression} with a pin
      * @param isSummarized whether the output starts with a summary, which another version would probably contradict
      */
-    PinnedAudience(String expression, long pinId, List<Tile> tiles, ReadContext context, boolean isSummarized) {
+    PinnedAudience(String expression, ConsistentRead.Result count, ReadContext context, boolean isSummarized) {
         this.expression = expression;
         this.isSummarized = isSummarized;
         lastRenewalNanos = context.getNanoTime();
-        addParts(pinId, tiles);
+        readVersion = count.version();
+        addParts(count);
     }
 
     Cursor openCursor(boolean isSummary) {
@@ -150,25 +148,27 @@ final class PinnedAudience {
                 ReadContext.toFailedRanges(List.of(interval)));
     }
 
-    private CompletableFuture<JobResult> pinAgain(Part part, ReadContext context) {
+    private CompletableFuture<Void> pinAgain(Part part, ReadContext context) {
         IdInterval interval = part.tile().getInterval();
-        Job job = new Job(Job.Kind.COUNT, List.of(expression), 0, context.createPinId());
-        return context.runJob(job, interval, Query.Mode.BULK).thenApply(result -> {
+        Job job = new Job(Job.Kind.COUNT, List.of(expression), 0, Job.NO_PIN);
+        return new ConsistentRead(context, job, interval, Query.Mode.BULK, true).readAtLeast(readVersion).thenAccept(result -> {
+result.requireVersion(context, readVersion, ErrorCode.TAG_INCOMPLETE);
             // Another cursor may have replaced the part meanwhile.
             if (!isClosed && partsByLastId.remove(interval.lastId(), part)) {
-                addParts(job.pinId(), result.tiles());
+                addParts(result);
             } else {
-                context.releasePin(job.pinId(), result.tiles());
+                result.releasePin(context);
             }
             if (isClosed) {
                 throw context.createTimeout();
             }
-            return result;
         });
     }
 
-    private void addParts(long pinId, List<Tile> tiles) {
-        if (pinId != Job.NO_PIN && !tiles.isEmpty()) {
+    private void addParts(ConsistentRead.Result count) {
+long pinId = count.pinId();
+List<Tile> tiles = count.jobResult().tiles();
+        if (!tiles.isEmpty()) {
             tilesByPinId.put(pinId, tiles);
         }
         for (Tile tile : tiles) {

@@ -98,7 +98,7 @@ public final class QueryCoordinator {
         loop = environment.loop();
         RpcClient rpc = new RpcClient(environment, transport);
         services = new ReadContext.Services(
-                environment, transport, view, rpc, new Dispatcher(environment, view, rpc, fanOut));
+                environment, transport, view, rpc, new Dispatcher(environment, view, rpc, fanOut), environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(loop);
         bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
         frameService = new FrameService(environment, replicas, pins, bulkPacer::recordCountLatency);
@@ -179,7 +179,6 @@ public final class QueryCoordinator {
     /** Checks the tags and that every range is available, so that these errors precede the first byte. */
     public CompletableFuture<ExportStream> openExport(String expression, ExportFormat format, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
-        // The header of a Roaring bitmap depends on all ranges, while text needs one range at a time.
         boolean isRoaring = format == ExportFormat.ROARING64;
         return submitPacedRequest(BulkPacer.Kind.EXPORT_START, Export.BLOCK_COST_NANOS, options, context -> {
             if (exportCount >= maxExportCount) {
@@ -187,13 +186,13 @@ public final class QueryCoordinator {
                         createRefusal("this node already streams " + exportCount + " exports"));
             }
             exportCount++;
-            long pinId = isRoaring ? context.createPinId() : Job.NO_PIN;
-            return job.run(context, Query.Mode.BULK, pinId)
+            // All ranges are pinned at once, so that a save during the stream does not end it.
+            return job.run(context, Query.Mode.BULK, true)
                     .<ExportStream>thenApply(answer -> new Export(
                             context,
                             bulkPacer,
                             new PinnedAudience(
-                                    expression, pinId, answer.result().tiles(), context, isRoaring),
+                                    expression, answer.read(), context, isRoaring),
                             format,
                             answer.unverifiedTags(),
                             () -> exportCount--))
@@ -207,7 +206,7 @@ public final class QueryCoordinator {
                 BulkPacer.Kind.EXPORT_PLAN,
                 PLAN_COST_NANOS,
                 options,
-                context -> job.run(context, job.isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, Job.NO_PIN)
+                context -> job.run(context, job.isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false)
                         .thenApply(ExportPlan::of));
     }
 
@@ -221,24 +220,26 @@ public final class QueryCoordinator {
         return submitRequest(
                 limited,
                 false,
-                context -> job.run(context, Query.Mode.BULK, Job.NO_PIN)
+                context -> job.run(context, Query.Mode.BULK, false)
                         .thenAccept(answer -> SaveCost.checkHeapLimit(
                                 answer.result().tiles(), services.environment().heapBytes())));
     }
 
-    /** Pins fresh versions that tile the interval on the nodes that hold them, for {@link PinTable#EXPIRY_NANOS}. */
+    /**
+     * Pins fresh versions that tile the interval and agree on all tags, on the nodes that hold them, for {@link
+     * PinTable#EXPIRY_NANOS}.
+     */
     public CompletableFuture<List<PinnedRange>> pinRanges(ReadOptions options) {
-        return submitRequest(options, false, context -> {
-            Job job = new Job(Job.Kind.CHECK_TAGS, List.of(), 0, context.createPinId());
-            return context.runJob(job, options.interval(), Query.Mode.ITEMIZED)
-                    .thenApply(result -> result.tiles().stream()
+        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix("");
+        return submitRequest(options, false, context -> job.run(context, Query.Mode.ITEMIZED, true)
+                    .thenApply(answer -> answer.result().tiles().stream()
                             .map(tile -> new PinnedRange(
                                     tile.getInterval(),
                                     tile.nodeId(),
-                                    job.pinId(),
-                                    tile.evaluation().appliedIndex()))
-                            .toList());
-        });
+                                    answer.read().pinId(),
+                                    tile.evaluation().appliedIndex(),
+                                    answer.read().version()))
+                            .toList()));
     }
 
     /** Returns the fence of every range, each from a fresh version. */

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read;
 
+import io.micrometer.core.instrument.Counter;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
@@ -31,7 +32,7 @@ import java.util.function.BooleanSupplier;
 record ReadContext(Services services, ReadOptions options, long deadlineNanos, BooleanSupplier isAbandoned) {
     /** What all requests of a node share. */
     record Services(
-            Environment environment, Transport transport, ClusterView view, RpcClient rpc, Dispatcher dispatcher) {}
+            Environment environment, Transport transport, ClusterView view, RpcClient rpc, Dispatcher dispatcher, Counter tagRetryCounter) {}
 
     long getNanoTime() {
         return services.environment().loop().getNanoTime();
@@ -53,7 +54,7 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
         return result;
     }
 
-    /** Returns the complete result of {@code job}, or fails. */
+    /** Returns the complete result of {@code job}, or fails. {@link ConsistentRead} also checks its digest. */
     CompletableFuture<JobResult> runJob(Job job, IdInterval interval, Query.Mode mode) {
         return tryJob(job, interval, mode).thenApply(result -> {
             OrthantException failure = result.status() == JobResult.Status.COMPLETE

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read;
 
+import org.jspecify.annotations.Nullable;
 import io.orthant.bitmap.IdInterval;
 import java.util.concurrent.TimeUnit;
 
@@ -8,14 +9,19 @@ import java.util.concurrent.TimeUnit;
  *
  * @param timeoutMillis limits the whole query; for an export, the wait for each range
  * @param ignoresRestoreFence lets a restore read the ranges that it has closed
+ * @param version unless null, the query fails with {@code conflict} if one of its tags is newer than this
  */
 public record ReadOptions(
-        IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
+        IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence, @Nullable ReadVersion version) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
     public ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis) {
-        this(interval, allowsUnknownTags, timeoutMillis, false);
+        this(interval, allowsUnknownTags, timeoutMillis, false, null);
+    }
+
+    public ReadOptions withVersion(@Nullable ReadVersion newVersion) {
+        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion);
     }
 
     long getTimeoutNanos() {

@@ -60,11 +60,13 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                         tags == null ? Stream.empty() : tags.stream().map(TagNames::quote))
                 .toList();
         int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
+        String prefix = Objects.requireNonNullElse(selection.prefix(), "");
+        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked, options);
         return new TagReport(
-                CheckedJob.parse(Job.Kind.CHECK_TAGS, checked, options),
+                tags == null ? check.withListedPrefix(prefix) : check,
                 new Request.TagQuery(
                         expression,
-                        Objects.requireNonNullElse(selection.prefix(), ""),
+prefix,
                         null,
                         limit,
                         tags,
@@ -74,7 +76,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
     static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         QueryCoordinator.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
-                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options),
+                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix(prefix),
                 new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
     }
 
@@ -128,10 +130,10 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
     }
 
     private CompletableFuture<Totals> readTotals(ReadContext context, int failureCount) {
-        long pinId = context.createPinId();
-        return check.run(context, check.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, pinId)
+        return check.run(context, check.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
                 .thenCompose(answer -> {
-                    List<Tile> tiles = answer.result().tiles();
+long pinId = answer.read().pinId();
+List<Tile> tiles = answer.result().tiles();
                     return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
                         context.releasePin(pinId, tiles);
                         return received instanceof Response.TagTotals totals

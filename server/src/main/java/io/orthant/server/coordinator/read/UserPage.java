@@ -26,13 +26,11 @@ final class UserPage {
 
     static CompletableFuture<UsersResponse> readPage(
             ReadContext context, CheckedJob count, int limit, IntConsumer sizeListener) {
-        long pinId = context.createPinId();
-        return count.run(context, count.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, pinId)
+        return count.run(context, count.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
                 .thenCompose(answer -> {
                     PinnedAudience audience = new PinnedAudience(
                             count.job().arguments().getFirst(),
-                            pinId,
-                            answer.result().tiles(),
+answer.read(),
                             context,
                             false);
                     return CompletableFuture.completedFuture(

@@ -13,6 +13,7 @@ import java.util.List;
  * @param values the values of the jobs, concatenated
  * @param missingOperands the words of a bit set over the jobs' concatenated operands: those that the version lacks
  *     or that were not looked up
+ * @param digests one per job, or a single one that holds for all jobs
  * @param costNanos the worker time that it took, divided by the number of workers
  * @param restoreVersion see {@link RestoreVersions}
  */
@@ -24,9 +25,9 @@ public record Evaluation(
         long[] values,
         long[] missingOperands,
         List<String> tagNames,
-        long costNanos,
+List<OperationDigest> digests, long costNanos,
         long restoreVersion) {
-    /** Returns a copy with the values of one job, and without operands and tag names. */
+    /** Returns a copy with the values of one job, and without operands, tag names and digests. */
     public Evaluation selectValues(int offset, int valueCount) {
         long[] selected = Arrays.copyOfRange(values, offset, offset + valueCount);
         return new Evaluation(
@@ -36,7 +37,7 @@ public record Evaluation(
                 leaderTerm,
                 selected,
                 new long[0],
-                List.of(),
+                List.of(), List.of(),
                 costNanos,
                 restoreVersion);
     }

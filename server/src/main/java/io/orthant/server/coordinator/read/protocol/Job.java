@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.orthant.server.replica.RestoreFence;
 import java.util.List;
 
@@ -9,8 +10,10 @@ import java.util.List;
  * @param arguments expressions as text, except for {@link Kind#SUGGEST_TAGS}
  * @param operandCount the size of {@link Operand#listAll} of the expressions, or 0 to skip the check for missing tags
  * @param pinId unless {@link #NO_PIN}, evaluators keep the evaluated versions under this ID for later requests
+ * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
+ * @param committedIds ascending; a range that has only staged one of these operations reads its staged copies
  */
-public record Job(Kind kind, List<String> arguments, int operandCount, long pinId) {
+public record Job(Kind kind, List<String> arguments, int operandCount, long pinId, @Nullable String listedPrefix, List<Long> committedIds) {
     public static final long NO_PIN = 0;
 
     public enum Kind {
@@ -28,6 +31,10 @@ public record Job(Kind kind, List<String> arguments, int operandCount, long pinI
         READ_FENCE
     }
 
+    public Job(Kind kind, List<String> arguments, int operandCount, long pinId) {
+        this(kind, arguments, operandCount, pinId, null, List.of());
+    }
+
     public int getValueCount() {
         return switch (kind) {
             case COUNT, MEASURE_SAVE -> arguments.size();
@@ -37,7 +44,16 @@ public record Job(Kind kind, List<String> arguments, int operandCount, long pinI
         };
     }
 
-    public Job withPin(long newPinId) {
-        return new Job(kind, arguments, operandCount, newPinId);
+    /** The first attempt of a count never ends in an error that names a tag, so its digests carry no text. */
+    public boolean needsTagNames() {
+        return pinId != NO_PIN || !committedIds.isEmpty();
+    }
+
+    public Job withListedPrefix(String prefix) {
+        return new Job(kind, arguments, operandCount, pinId, prefix, committedIds);
+    }
+
+    public Job forAttempt(long newPinId, List<Long> newCommittedIds) {
+        return new Job(kind, arguments, operandCount, newPinId, listedPrefix, newCommittedIds);
     }
 }

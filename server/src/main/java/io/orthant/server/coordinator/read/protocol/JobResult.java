@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param unavailableIntervals the ranges without a majority, clipped to the scope
  * @param tiles the accepted evaluations in ascending order, if the query asked for them
  * @param restoreVersion see {@link RestoreVersions}
+ * @param digest shows whether the ranges agree on the tags that were read; if not, {@code values} mix two versions
  */
 public record JobResult(
         Status status,
@@ -21,7 +22,7 @@ public record JobResult(
         long[] missingOperands,
         List<IdInterval> unavailableIntervals,
         List<Tile> tiles,
-        long restoreVersion) {
+        long restoreVersion, OperationDigest digest) {
 
     /** In ascending order of precedence when the results of several scopes are merged. */
     public enum Status {
@@ -40,7 +41,7 @@ public record JobResult(
                 operands.toLongArray(),
                 List.of(),
                 List.of(),
-                RestoreVersions.NO_RANGE);
+                RestoreVersions.NO_RANGE, OperationDigest.NO_RANGE);
     }
 
     /** Returns the result over the union of two disjoint scopes. */
@@ -70,6 +71,6 @@ public record JobResult(
                 missing.toLongArray(),
                 unavailable,
                 mergedTiles,
-                RestoreVersions.merge(restoreVersion, other.restoreVersion));
+                RestoreVersions.merge(restoreVersion, other.restoreVersion), digest.merge(other.digest));
     }
 }

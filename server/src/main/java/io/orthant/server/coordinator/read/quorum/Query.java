@@ -31,6 +31,11 @@ public record Query(
         /** Like {@link #BULK}, for a cheap job without a pin. In a large cluster it shares frames with others. */
         SHARED_BULK;
 
+        /** Returns the mode of the same priority that has a round of its own. */
+        public Mode toUnshared() {
+            return isBulk() ? BULK : ITEMIZED;
+        }
+
         public boolean isBulk() {
             return this == BULK || this == SHARED_BULK;
         }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.quorum;
 
+import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
@@ -337,6 +338,7 @@ final class Round {
             }
         }
         List<Tile> tiles = batch.getMode() == Query.Mode.SHARED ? List.of() : List.copyOf(tiling.getTiles());
+        OperationDigest[] digests = tiling.mergeDigests(batch.getJobs().size());
         List<JobResult> results = new ArrayList<>(batch.getJobs().size());
         int valueOffset = 0;
         int operandOffset = 0;
@@ -347,7 +349,7 @@ final class Round {
             List<Tile> jobTiles = batch.getMode() == Query.Mode.SHARED_BULK
                     ? selectValues(tiles, valueOffset, job.getValueCount())
                     : tiles;
-            results.add(new JobResult(status, values, missingOperands, unavailable, jobTiles, restoreVersion));
+            results.add(new JobResult(status, values, missingOperands, unavailable, jobTiles, restoreVersion, digests[results.size()]));
             valueOffset += job.getValueCount();
             operandOffset += job.operandCount();
         }

@@ -1,5 +1,8 @@
 package io.orthant.server.coordinator.read.quorum;
 
+import java.util.List;
+import java.util.Arrays;
+import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.protocol.Tile;
@@ -29,6 +32,22 @@ final class Tiling {
 
     Collection<Tile> getTiles() {
         return tilesByFirstId.values();
+    }
+
+    /** Returns the digest of each job over all tiles. */
+    OperationDigest[] mergeDigests(int jobCount) {
+        OperationDigest[] merged = new OperationDigest[jobCount];
+        Arrays.fill(merged, OperationDigest.NO_RANGE);
+        List<OperationDigest> previous = List.of();
+        for (Tile tile : getTiles()) {
+            List<OperationDigest> digests = tile.evaluation().digests();
+            // Unless an operation is under way, all tiles have the same digests.
+            if (!digests.equals(previous)) {
+                Arrays.setAll(merged, index -> merged[index].merge(digests.get(digests.size() == 1 ? 0 : index)));
+                previous = digests;
+            }
+        }
+        return merged;
     }
 
     boolean overlapsGap(IdInterval interval) {

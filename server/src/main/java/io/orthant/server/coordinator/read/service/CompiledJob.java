@@ -7,18 +7,28 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import java.util.List;
 
-/** A job with a plan for each expression, and the operands that it checks. Immutable. */
-record CompiledJob(Job job, List<Plan> plans, List<Operand> operands) {
+/** A job with a plan for each expression, and all that it reads. Immutable. */
+record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean readsKnownUsers) {
     /** The coordinator has validated the expressions. */
     static CompiledJob compile(Job job) {
         List<Expression> expressions = job.kind() == Job.Kind.SUGGEST_TAGS
                 ? List.of()
                 : job.arguments().stream().map(ExpressionParser::parse).toList();
-        return new CompiledJob(
-                job,
-                job.getValueCount() == 0
-                        ? List.of()
-                        : expressions.stream().map(Plan::compile).toList(),
-                job.operandCount() == 0 ? List.of() : Operand.listAll(expressions));
+        List<Plan> plans = job.getValueCount() == 0 ? List.of() : expressions.stream().map(Plan::compile).toList();
+        // A job without values may pin the versions for a breakdown, whose audience is its first expression.
+        boolean readsKnownUsers = plans.isEmpty()
+                ? !expressions.isEmpty() && Plan.compile(expressions.getFirst()).readsKnownUsers()
+                : plans.stream().anyMatch(Plan::readsKnownUsers);
+        return new CompiledJob(job, plans, Operand.listAll(expressions), readsKnownUsers);
+    }
+
+    /** Returns the operands that are looked up for the check for missing tags. */
+    List<Operand> getCheckedOperands() {
+        return job.operandCount() == 0 ? List.of() : operands;
+    }
+
+    /** Returns whether the job joins the pass of other counts, which reads no staged copy. */
+    boolean sharesPass() {
+        return job.kind() == Job.Kind.COUNT && job.committedIds().isEmpty();
     }
 }
