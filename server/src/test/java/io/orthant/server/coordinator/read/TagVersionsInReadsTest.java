@@ -1,0 +1,289 @@
+package io.orthant.server.coordinator.read;
+
+import static io.orthant.server.coordinator.read.ReadCluster.EVERYWHERE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagSelection;
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.Outcome;
+import io.orthant.server.replica.Write;
+import io.orthant.server.replica.tags.Admission;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.replica.tags.TagVersions;
+import io.orthant.server.simulated.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In each of four ranges, "old" and "target" have one user, and "new" has two others. */
+class TagVersionsInReadsTest {
+    private static final int RANGE_COUNT = 4;
+    private static final long RANGE_SIZE = 1 << 20;
+    private static final long[] OLD_IDS = listIds(0, 1);
+    private static final long[] NEW_IDS = listIds(1, 3);
+    private static final WriteOptions WRITE = WriteOptions.withTimeout(Duration.ofSeconds(30));
+    private static final ReadOptions LAST_RANGE = new ReadOptions(new IdInterval(3 * RANGE_SIZE, Long.MAX_VALUE), false, 5_000);
+
+    private ReadCluster cluster;
+    private Simulation simulation;
+    private ReadCluster.TestNode entry;
+    private QueryCoordinator queries;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyReadSeesAHalfSwitchedSaveAsComplete(boolean usesDelegates) throws IOException {
+        startCluster(usesDelegates);
+        long operationId = stageOperation(TagOperation.Save.parse("target", "new"));
+        assertThat(countUsers("target")).isEqualTo(4);
+        switchOneRange(operationId);
+
+        assertThat(countUsers("old OR new")).isEqualTo(12);
+        assertThat(getRetryCount()).isZero();
+        assertThat(countUsers("target")).isEqualTo(8);
+        assertThat(getRetryCount()).isEqualTo(1);
+        assertThat(countUsers("ANY(tar*)")).isEqualTo(8);
+        assertThat(simulation.awaitResult(queries.countAll(List.of("old", "target"), EVERYWHERE)).counts()).containsExactly(4, 8);
+        assertThat(simulation.awaitResult(queries.computeOverlap(List.of("new", "target"), EVERYWHERE)).matrix()[0]).containsExactly(8, 8);
+        for (TagSelection selection : List.of(new TagSelection("t", null, null), new TagSelection(null, List.of("target"), null))) {
+            assertThat(simulation.awaitResult(queries.computeBreakdown("new", selection, EVERYWHERE)).tags())
+                    .containsExactly(new TagCount("target", 8));
+        }
+        assertThat(listTags("t")).containsExactly(new TagCount("target", 8));
+        assertThat(simulation.awaitResult(queries.listUsers("target", 100, EVERYWHERE, _ -> {})).userIds()).isEqualTo(NEW_IDS);
+        for (ExportFormat format : ExportFormat.values()) {
+            assertThat(exportTarget(format, EVERYWHERE, () -> {})).isEqualTo(NEW_IDS);
+        }
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        assertThat(plan.count()).isEqualTo(8);
+        assertThat(exportLastPart(plan)).hasSize(2);
+        assertThat(simulation.awaitResult(queries.count("target", LAST_RANGE)).count())
+                .as("the last range has still not switched")
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyReadSeesAHalfSwitchedDropAsComplete(boolean dropsPrefix) {
+        startCluster(false);
+        switchOneRange(stageOperation(new TagOperation.Drop(dropsPrefix ? TagSet.ofPrefix("ta") : TagSet.ofName("target"))));
+
+        cluster.awaitError(queries.count("target", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        cluster.awaitError(queries.count("ANY(t*)", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        ReadOptions switchedRange = new ReadOptions(new IdInterval(RANGE_SIZE, 2 * RANGE_SIZE - 1), false, 5_000);
+        cluster.awaitError(queries.count("target", switchedRange), ErrorCode.UNKNOWN_TAG);
+        assertThat(simulation.awaitResult(queries.count("target", new ReadOptions(IdInterval.ALL, true, 5_000))).count()).isZero();
+        assertThat(listTags("")).extracting(TagCount::tag).containsExactly("new", "old");
+        assertThat(simulation.awaitResult(queries.pinRanges(EVERYWHERE)))
+                .hasSize(RANGE_COUNT)
+                .allSatisfy(pin -> assertThat(cluster.getNode(pin.nodeId()).queries().findPinnedVersion(pin).listTags("", null, 10))
+                        .containsExactly("new", "old"));
+    }
+
+    @Test
+    void aHalfSwitchedReplaceAddsItsUsersInAllRanges() {
+        startCluster(false);
+        UpdateBatch members = new UpdateBatch.Builder().append(UpdateBatch.Kind.ADD, "created", IdSet.of(listIds(10, 15))).build();
+        simulation.awaitResult(entry.tags().beginReplacement(TagSet.ofName("created"), WRITE).thenCompose(replacement -> replacement.addMembers(members)));
+        assertThat(countUsers("NOT old")).isEqualTo(8);
+        switchOneRange(1);
+
+        assertThat(countUsers("NOT old")).isEqualTo(28);
+        assertThat(simulation.awaitResult(queries.count("created", LAST_RANGE)).count()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSaveThatCompletesBetweenTwoRangesOfACountIsNoticed(boolean isForgotten) {
+        startCluster(false);
+        CompletableFuture<CountResponse> count = startDelayedCount("target", frame -> frame.targets().getLast().interval().lastId() == Long.MAX_VALUE);
+        saveTag("target", "new");
+        advanceWatermark(isForgotten);
+
+        assertThat(count).isNotDone();
+        simulation.getNetwork().setInterceptor(null);
+        assertThat(simulation.awaitResult(count).count()).isEqualTo(8);
+        assertThat(getRetryCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aTagThatIsCreatedBeforeTheCheckForUnknownTagsDoesNotCountAsEmpty() {
+        startCluster(false);
+        CompletableFuture<CountResponse> count = startDelayedCount("created", frame -> frame.jobs().stream().anyMatch(job -> job.kind() == Job.Kind.CHECK_TAGS));
+        saveTag("created", "new");
+
+        assertThat(count).isNotDone();
+        assertThat(simulation.awaitResult(count).count()).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsSucceedDuringBackToBackSaves(boolean usesDelegates) {
+        startCluster(usesDelegates);
+        CompletableFuture<Void> saves = CompletableFuture.allOf(repeatSaves(cluster.nodes.get(0), 100), repeatSaves(cluster.nodes.get(4), 100));
+        List<CompletableFuture<CountResponse>> counts = new ArrayList<>();
+        long t0 = simulation.getNanoTime(); // XX
+        while (!saves.isDone()) {
+            counts.add(queries.count("target", EVERYWHERE));
+            simulation.runFor(Duration.ofMillis(3));
+        }
+        simulation.awaitResult(saves);
+
+        assertThat(counts).extracting(count -> simulation.awaitResult(count).count()).containsOnly(4L, 8L);
+        System.out.println("XX " + usesDelegates + " " + counts.size() + " " + getRetryCount()); // XX
+        assertThat(getRetryCount()).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource(ExportFormat.class)
+    void aStreamOutlastsASave(ExportFormat format) throws IOException {
+        startCluster(false);
+        long[] audience = enlargeTarget();
+        assertThat(exportTarget(format, EVERYWHERE, () -> saveTag("target", "new"))).isEqualTo(audience);
+    }
+
+    @Test
+    void aStreamFailsIfARangeIsPinnedAgainAfterASave() {
+        startCluster(false);
+        enlargeTarget();
+        assertThatThrownBy(() -> exportTarget(ExportFormat.TEXT, EVERYWHERE, () -> {
+                    saveTag("target", "new");
+                    cluster.getNode(cluster.listRanges().getLast().leaderNodeId()).machine().killProcess();
+                }))
+                .hasMessageContainingAll("tag_incomplete", "target");
+    }
+
+    @Test
+    void aPartMatchesItsPlanUntilOneOfItsTagsChanges() throws IOException {
+        startCluster(false);
+        saveTag("target", "new");
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        advanceWatermark(false);
+        assertThat(exportLastPart(plan)).hasSize(2);
+
+        saveTag("target", "old");
+        assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContainingAll("conflict", "target");
+        advanceWatermark(true);
+        assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContaining("conflict");
+    }
+
+    /** The entry node holds no replica, so all its frames cross the network. */
+    private void startCluster(boolean usesDelegates) {
+        cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.FORWARD_TREE : FanOut.DEFAULT).createRanges(RANGE_COUNT, RANGE_SIZE);
+        simulation = cluster.simulation;
+        entry = cluster.nodes.getLast();
+        queries = entry.queries();
+        cluster.addUsers("old", OLD_IDS);
+        cluster.addUsers("target", OLD_IDS);
+        cluster.addUsers("new", NEW_IDS);
+    }
+
+    private static long[] listIds(long fromOffset, long toOffset) {
+        return LongStream.range(0, RANGE_COUNT)
+                .flatMap(index -> LongStream.range(index * RANGE_SIZE + fromOffset, index * RANGE_SIZE + toOffset))
+                .toArray();
+    }
+
+    /** Makes the stream send its first bytes before it reads the last range. */
+    private long[] enlargeTarget() {
+        long[] audience = listIds(0, 100_000);
+        cluster.addUsers("target", audience);
+        return audience;
+    }
+
+    private long stageOperation(TagOperation operation) {
+        long operationId = Admission.decode(applyStep(new TagStep.Begin(1, operation, null))).operationId();
+        applyStep(new TagStep.Stage(operationId, operation));
+        return operationId;
+    }
+
+    /** Leaves the state of a coordinator that has died after the commit, which lasts until the cluster notices. */
+    private void switchOneRange(long operationId) {
+        applyStep(new TagStep.Decide(operationId, true));
+        RangeInfo range = cluster.listRanges().get(1);
+        ReadCluster.TestNode leader = cluster.getNode(range.leaderNodeId());
+        Write write = new Write(range.descriptor().interval(), "test", 1, new Operation.ChangeTags(new TagStep.Resolve(operationId, true, 0)));
+        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        leader.process().getEnvironment().loop().execute(() -> leader.replicas().findReplicaContaining(RANGE_SIZE).proposeWrite(write, (result, _) -> outcome.complete(result)));
+        assertThat(simulation.awaitResult(outcome)).isEqualTo(Outcome.DONE);
+    }
+
+    private long applyStep(TagStep step) {
+        return simulation.awaitResult(entry.writes().applyTagStep(step, WRITE));
+    }
+
+    private void saveTag(String tag, String expression) {
+        simulation.awaitResult(cluster.nodes.getFirst().tags().saveTag(tag, expression, false, WRITE));
+    }
+
+    private static CompletableFuture<?> repeatSaves(ReadCluster.TestNode node, int saveCount) {
+        return saveCount == 0
+                ? CompletableFuture.allOf()
+                : node.tags().saveTag("target", saveCount % 2 == 0 ? "new" : "old", false, WRITE).thenCompose(_ -> repeatSaves(node, saveCount - 1));
+    }
+
+    /** Drops unrelated tags until the ranges no longer list the earlier operations, or have even deleted their records. */
+    private void advanceWatermark(boolean deletesRecords) {
+        for (int index = 0; index < 8; index++) {
+            String prefix = "unrelated" + index + ":";
+            List<String> names = IntStream.range(0, deletesRecords ? TagVersions.MAX_RECORD_COUNT / 4 : 1).mapToObj(number -> prefix + number).toList();
+            simulation.awaitResult(cluster.nodes.getFirst().tags().dropTags(new TagSet(names, List.of()), WRITE));
+        }
+    }
+
+    private CompletableFuture<CountResponse> startDelayedCount(String expression, Predicate<Request.Frame> isDelayed) {
+        simulation.getNetwork().setInterceptor((senderNodeId, _, message) -> senderNodeId.equals(entry.getNodeId())
+                        && message instanceof Message.Call call
+                        && call.request() instanceof Request.Frame frame
+                        && isDelayed.test(frame)
+                ? Duration.ofSeconds(1).toNanos()
+                : 0);
+        CompletableFuture<CountResponse> count = queries.count(expression, EVERYWHERE);
+        simulation.runFor(Duration.ofMillis(20));
+        return count;
+    }
+
+    private long countUsers(String expression) {
+        return simulation.awaitResult(queries.count(expression, EVERYWHERE)).count();
+    }
+
+    private List<TagCount> listTags(String prefix) {
+        return simulation.awaitResult(queries.listTags(prefix, null, 10, EVERYWHERE)).tags();
+    }
+
+    private long[] exportLastPart(ExportPlan plan) throws IOException {
+        return exportTarget(ExportFormat.TEXT, LAST_RANGE.withVersion(ReadVersion.parseText(plan.version().toText())), () -> {});
+    }
+
+    private long[] exportTarget(ExportFormat format, ReadOptions options, Runnable afterFirstBlock) throws IOException {
+        return cluster.readExport(simulation.awaitResult(queries.openExport("target", format, options)), format, afterFirstBlock);
+    }
+
+    private double getRetryCount() {
+        return entry.process().getEnvironment().metrics().counter("orthant.read.tag.retries").count();
+    }
+}
