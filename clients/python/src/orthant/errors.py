@@ -67,6 +67,13 @@ class RangeUnavailableError(OrthantError):
     is_retryable = True
 
 
+class TagIncompleteError(OrthantError):
+    """A query met a save, replace or drop that had reached only some ranges."""
+
+    code = "tag_incomplete"
+    is_retryable = True
+
+
 class RequestTimeoutError(OrthantError):
     code = "timeout"
     is_retryable = True

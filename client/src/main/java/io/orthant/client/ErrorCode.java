@@ -16,6 +16,8 @@ public enum ErrorCode {
     OVERLOADED(429),
     INTERNAL(500),
     RANGE_UNAVAILABLE(503),
+    /** A query met a save, replace or drop that had reached only some ranges. */
+    TAG_INCOMPLETE(503),
     TIMEOUT(504),
     /** Client only: no node sent a complete response. The outcome of a write is unknown. */
     TRANSPORT(502);
@@ -37,7 +39,7 @@ public enum ErrorCode {
 
     /** Returns whether the same request can succeed later or through another node. */
     public boolean isRetryable() {
-        return this == OVERLOADED || this == RANGE_UNAVAILABLE || this == TIMEOUT || this == TRANSPORT;
+        return this == OVERLOADED || this == RANGE_UNAVAILABLE || this == TAG_INCOMPLETE || this == TIMEOUT || this == TRANSPORT;
     }
 
     /** Parses the {@code code} field. A code that a later server version adds becomes {@link #INTERNAL}. */

@@ -1,5 +1,8 @@
 package io.orthant.server.backup;
 
+import io.orthant.server.coordinator.read.PinnedRange;
+import io.orthant.server.coordinator.read.ReadVersion;
+import java.util.concurrent.atomic.AtomicReference;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -105,7 +108,8 @@ public final class BackupCoordinator {
                     .toString();
             directory.createDirectory();
             try {
-                List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval));
+AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
+List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval, version));
                 Manifest manifest =
                         new Manifest(Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, files);
                 manifest.checkTiling();
@@ -148,8 +152,11 @@ public final class BackupCoordinator {
         return restores.abandonRestore();
     }
 
-    private List<Assignment> assignWrites(IdInterval interval) {
-        return queries.pinRanges(getReadOptions(interval)).join().stream()
+    /** The first call sets {@code version}. A range that is pinned again after a failure must still have those tags. */
+    private List<Assignment> assignWrites(IdInterval interval, AtomicReference<@Nullable ReadVersion> version) {
+        List<PinnedRange> pins = queries.pinRanges(getReadOptions(interval).withVersion(version.get())).join();
+        version.compareAndSet(null, pins.getFirst().version());
+        return pins.stream()
                 .map(pin -> new Assignment(pin.nodeId(), pin.interval(), new WriteTask(pin)))
                 .toList();
     }

@@ -90,7 +90,8 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         ReadVersion required = reader.context().options().version();
         return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum).thenCompose(read -> {
             if (required != null) {
-                read.requireVersion(reader.context(), required, ErrorCode.CONFLICT);
+// Clients repeat a request after tag_incomplete, which is futile for a part of an outdated export plan.
+read.requireVersion(reader.context(), required, job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
             }
             if (read.jobResult().missingOperands().length == 0) {
                 return CompletableFuture.completedFuture(new Answer(read, List.of()));

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param timeoutMillis limits the whole query; for an export, the wait for each range
  * @param ignoresRestoreFence lets a restore read the ranges that it has closed
- * @param version unless null, the query fails with {@code conflict} if one of its tags is newer than this
+ * @param version unless null, the query fails if one of its tags is newer than this
  */
 public record ReadOptions(
         IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence, @Nullable ReadVersion version) {
@@ -17,7 +17,11 @@ public record ReadOptions(
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
     public ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis) {
-        this(interval, allowsUnknownTags, timeoutMillis, false, null);
+        this(interval, allowsUnknownTags, timeoutMillis, false);
+    }
+
+    public ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
+        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null);
     }
 
     public ReadOptions withVersion(@Nullable ReadVersion newVersion) {

@@ -35,6 +35,7 @@ public final class Fields {
     public static final Field<String> FROM_TAG = new Field<>("from_tag", true, JsonValues::readPrefix);
     public static final Field<String> TAG = Field.ofTag("tag");
     public static final Field<List<String>> TAGS = createList("tags", JsonValues::readTag);
+    public static final Field<String> VERSION = Field.ofText("version");
     public static final Field<ExportFormat> EXPORT_FORMAT = Field.ofEnum("format", ExportFormat.class);
 
     public static final Field<Updates> UPDATES = new Field<>("updates", false, UpdatesReader::readUpdates);

@@ -95,10 +95,10 @@ class QueryResultsTest {
                             .counts())
                     .isDeepEqualTo(new long[][] {{a.length, both}, {both, b.length}});
             assertThat(readPages(expression, options)).containsExactly(audience);
-            assertThat(readExport(
+            assertThat(cluster.readExport(
                             openExport(queries, expression, ExportFormat.TEXT, options), ExportFormat.TEXT, () -> {}))
                     .containsExactly(audience);
-            assertThat(readExport(
+            assertThat(cluster.readExport(
                             openExport(queries, expression, ExportFormat.ROARING64, options),
                             ExportFormat.ROARING64,
                             () -> {}))
@@ -152,7 +152,7 @@ class QueryResultsTest {
                             .toArray());
         }
         simulation.awaitResult(queries.checkSave("part-0", EVERYWHERE));
-        assertThat(awaitError(queries.checkSave("ALL", EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
+        assertThat(cluster.awaitError(queries.checkSave("ALL", EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
                         .getDetail())
                 .contains("split");
     }
@@ -163,7 +163,7 @@ class QueryResultsTest {
         cluster.nodes.forEach(node ->
                 node.machine().setMaxWorkerDelayNanos(Duration.ofHours(1).toNanos()));
         long startNanos = simulation.getNanoTime();
-        awaitError(queries.checkSave("a", new ReadOptions(IdInterval.ALL, false, 100_000)), ErrorCode.TIMEOUT);
+        cluster.awaitError(queries.checkSave("a", new ReadOptions(IdInterval.ALL, false, 100_000)), ErrorCode.TIMEOUT);
         assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos)).isLessThan(Duration.ofSeconds(11));
     }
 
@@ -171,12 +171,12 @@ class QueryResultsTest {
     void unknownTagNamesNearMatches() {
         addUsers("churned", 3 * RANGE_SIZE);
         ReadOptions firstRange = new ReadOptions(new IdInterval(0, 9), false, 5_000);
-        assertThat(awaitError(queries.count("chruned", firstRange), ErrorCode.UNKNOWN_TAG)
+        assertThat(cluster.awaitError(queries.count("chruned", firstRange), ErrorCode.UNKNOWN_TAG)
                         .getDetail())
                 .contains("chruned", "churned");
-        awaitError(queries.count("ANY(x*)", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
-        awaitError(queries.checkSave("churned OR x", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
-        awaitError(
+        cluster.awaitError(queries.count("ANY(x*)", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        cluster.awaitError(queries.checkSave("churned OR x", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+        cluster.awaitError(
                 queries.computeBreakdown("ALL", TagSelection.ofTags(List.of("x")), EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         assertThat(simulation.awaitResult(queries.count("churned OR ANY(ch*) OR ANY(\"\"*)", firstRange)))
                 .isEqualTo(new CountResponse(0, null));
@@ -200,7 +200,7 @@ class QueryResultsTest {
                 cluster.getNode(nodeId).process().pause();
             }
         }
-        assertThat(awaitError(queries.count("a", EVERYWHERE), ErrorCode.RANGE_UNAVAILABLE)
+        assertThat(cluster.awaitError(queries.count("a", EVERYWHERE), ErrorCode.RANGE_UNAVAILABLE)
                         .getFailedRanges())
                 .containsExactly(new FailedRange(RANGE_SIZE, 2 * RANGE_SIZE, null));
         ReadOptions firstRange = new ReadOptions(new IdInterval(0, RANGE_SIZE - 1), false, 100);
@@ -225,7 +225,7 @@ class QueryResultsTest {
                 .toArray();
         cluster.addUsers("a", audience);
         QueryCoordinator entry = cluster.nodes.getFirst().queries();
-        long[] exported = readExport(openExport(entry, "a", format, EVERYWHERE), format, () -> {
+        long[] exported = cluster.readExport(openExport(entry, "a", format, EVERYWHERE), format, () -> {
             simulation.awaitResult(
                     cluster.nodes.getFirst().admin().split(3 * RANGE_SIZE + RANGE_SIZE / 2, ReadCluster.ADMIN_TIMEOUT));
             cluster.getNode(cluster.listRanges().get(3).leaderNodeId())
@@ -243,7 +243,7 @@ class QueryResultsTest {
                         .map(value -> RANGE_SIZE + value * 8)
                         .toArray());
         ExportStream stream = openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE);
-        assertThatThrownBy(() -> readExport(stream, ExportFormat.TEXT, () -> {
+        assertThatThrownBy(() -> cluster.readExport(stream, ExportFormat.TEXT, () -> {
                     cluster.addUsers("a", RANGE_SIZE + 1, 2 * RANGE_SIZE - 1);
                     cluster.getNode(cluster.listRanges().get(1).leaderNodeId())
                             .machine()
@@ -260,7 +260,7 @@ class QueryResultsTest {
                 .map(index -> RANGE_COUNT * RANGE_SIZE + (index << 18))
                 .toArray();
         addUsers("a", userIds);
-        assertThat(readExport(
+        assertThat(cluster.readExport(
                         openExport(queries, "a", ExportFormat.ROARING64, EVERYWHERE), ExportFormat.ROARING64, () -> {}))
                 .isEqualTo(userIds);
     }
@@ -354,7 +354,7 @@ class QueryResultsTest {
         List<CompletableFuture<ExportStream>> exports = IntStream.range(0, 500)
                 .mapToObj(_ -> queries.openExport("a", ExportFormat.TEXT, EVERYWHERE))
                 .toList();
-        awaitError(exports.getLast(), ErrorCode.OVERLOADED);
+        cluster.awaitError(exports.getLast(), ErrorCode.OVERLOADED);
         exports.subList(0, 300).forEach(export -> simulation.awaitResult(export).close());
         assertThat(openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE).getUnverifiedTags())
                 .isEmpty();
@@ -393,36 +393,4 @@ class QueryResultsTest {
         return simulation.awaitResult(entry.openExport(expression, format, options));
     }
 
-    private long[] readExport(ExportStream stream, ExportFormat format, Runnable afterFirstBlock) throws IOException {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        for (ByteBuffer block; (block = simulation.awaitResult(stream.readBlock())) != null; ) {
-            if (output.size() == 0) {
-                afterFirstBlock.run();
-            }
-            output.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
-        }
-        return format == ExportFormat.TEXT
-                ? output.toString(StandardCharsets.US_ASCII)
-                        .lines()
-                        .mapToLong(Long::parseLong)
-                        .toArray()
-                : decodeRoaring(output.toByteArray());
-    }
-
-    private OrthantException awaitError(CompletableFuture<?> query, ErrorCode expectedCode) {
-        simulation.waitUntil(query::isDone, Duration.ofSeconds(10));
-        OrthantException error = OrthantException.from(query.exceptionNow());
-        assertThat(error.getCode()).as(error.getDetail()).isEqualTo(expectedCode);
-        return error;
-    }
-
-    private static long[] decodeRoaring(byte[] bytes) {
-        Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
-        try {
-            bitmap.deserializePortable(new DataInputStream(new ByteArrayInputStream(bytes)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bitmap.toArray();
-    }
 }

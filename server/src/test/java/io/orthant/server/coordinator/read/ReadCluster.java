@@ -1,5 +1,18 @@
 package io.orthant.server.coordinator.read;
 
+import io.orthant.server.coordinator.tags.TagCoordinator;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.DataInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.OrthantException;
+import io.orthant.client.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
@@ -42,7 +55,7 @@ final class ReadCluster {
             SimulatedProcess process,
             ClusterAdmin admin,
             WriteCoordinator writes,
-            QueryCoordinator queries) {
+            QueryCoordinator queries, TagCoordinator tags, ReplicaHost replicas) {
         String getNodeId() {
             return machine.getNodeId();
         }
@@ -152,6 +165,39 @@ final class ReadCluster {
         simulation.awaitResult(startAdd(nodes.getFirst(), tag, userIds));
     }
 
+    long[] readExport(ExportStream stream, ExportFormat format, Runnable afterFirstBlock) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        for (ByteBuffer block; (block = simulation.awaitResult(stream.readBlock())) != null; ) {
+            if (output.size() == 0) {
+                afterFirstBlock.run();
+            }
+            output.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
+        }
+        return format == ExportFormat.TEXT
+                ? output.toString(StandardCharsets.US_ASCII)
+                        .lines()
+                        .mapToLong(Long::parseLong)
+                        .toArray()
+                : decodeRoaring(output.toByteArray());
+    }
+
+    OrthantException awaitError(CompletableFuture<?> query, ErrorCode expectedCode) {
+        simulation.waitUntil(query::isDone, Duration.ofSeconds(10));
+        OrthantException error = OrthantException.from(query.exceptionNow());
+        assertThat(error.getCode()).as(error.getDetail()).isEqualTo(expectedCode);
+        return error;
+    }
+
+    private static long[] decodeRoaring(byte[] bytes) {
+        Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
+        try {
+            bitmap.deserializePortable(new DataInputStream(new ByteArrayInputStream(bytes)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bitmap.toArray();
+    }
+
     private TestNode startNode(SimulatedMachine machine) {
         SimulatedProcess process = machine.startProcess(512L << 20, new SimpleMeterRegistry());
         Environment environment = process.getEnvironment();
@@ -168,12 +214,14 @@ final class ReadCluster {
         Placement placement = new Placement(environment, transport, replicas, options);
         WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView());
         QueryCoordinator queries = new QueryCoordinator(environment, transport, replicas, placement.getView(), fanOut);
+TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);
         environment.loop().execute(() -> {
             placement.start();
             replicas.start();
             writes.start();
             queries.start();
+tags.start();
         });
-        return new TestNode(machine, process, placement.getAdmin(), writes, queries);
+        return new TestNode(machine, process, placement.getAdmin(), writes, queries, tags, replicas);
     }
 }
