@@ -32,7 +32,8 @@ later commit replaces it, that no staged copy leaks, and that a query's second a
 | `b=a`, `a=-` | 133,342 |
 | `a=b`, `b=-` | 108,704 |
 
-Each takes about a second. THREE_OPERATIONS
+Each takes about a second. Three operations (`a=a`, `a=b`, `a=-`) have 17,196,469 states and no violation
+either; that search took 255 s, so it was run once and is not a test.
 
 | Rule removed | What goes wrong |
 |---|---|
