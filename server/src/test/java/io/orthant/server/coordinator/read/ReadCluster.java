@@ -27,6 +27,7 @@ import io.orthant.server.placement.Placement;
 import io.orthant.server.placement.PlacementMessages;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.ReplicaMessages;
 import io.orthant.server.runtime.Environment;
@@ -55,7 +56,7 @@ final class ReadCluster {
             SimulatedProcess process,
             ClusterAdmin admin,
             WriteCoordinator writes,
-            QueryCoordinator queries, TagCoordinator tags, ReplicaHost replicas) {
+            QueryCoordinator queries, TagCoordinator tags, LocalReplicas replicas) {
         String getNodeId() {
             return machine.getNodeId();
         }

@@ -68,7 +68,7 @@ class TagVersionsInReadsTest {
         assertThat(getRetryCount()).isEqualTo(1);
         assertThat(countUsers("ANY(tar*)")).isEqualTo(8);
         assertThat(simulation.awaitResult(queries.countAll(List.of("old", "target"), EVERYWHERE)).counts()).containsExactly(4, 8);
-        assertThat(simulation.awaitResult(queries.computeOverlap(List.of("new", "target"), EVERYWHERE)).matrix()[0]).containsExactly(8, 8);
+        assertThat(simulation.awaitResult(queries.computeOverlap(List.of("new", "target"), EVERYWHERE)).counts()[0]).containsExactly(8, 8);
         for (TagSelection selection : List.of(new TagSelection("t", null, null), new TagSelection(null, List.of("target"), null))) {
             assertThat(simulation.awaitResult(queries.computeBreakdown("new", selection, EVERYWHERE)).tags())
                     .containsExactly(new TagCount("target", 8));
@@ -120,7 +120,7 @@ class TagVersionsInReadsTest {
     @ValueSource(booleans = {false, true})
     void aSaveThatCompletesBetweenTwoRangesOfACountIsNoticed(boolean isForgotten) {
         startCluster(false);
-        CompletableFuture<CountResponse> count = startDelayedCount("target", frame -> frame.targets().getLast().interval().lastId() == Long.MAX_VALUE);
+        CompletableFuture<CountResponse> count = startDelayedCount("target", TagVersionsInReadsTest::readsLastRange);
         saveTag("target", "new");
         advanceWatermark(isForgotten);
 
@@ -146,7 +146,6 @@ class TagVersionsInReadsTest {
         startCluster(usesDelegates);
         CompletableFuture<Void> saves = CompletableFuture.allOf(repeatSaves(cluster.nodes.get(0), 100), repeatSaves(cluster.nodes.get(4), 100));
         List<CompletableFuture<CountResponse>> counts = new ArrayList<>();
-        long t0 = simulation.getNanoTime(); // XX
         while (!saves.isDone()) {
             counts.add(queries.count("target", EVERYWHERE));
             simulation.runFor(Duration.ofMillis(3));
@@ -154,8 +153,17 @@ class TagVersionsInReadsTest {
         simulation.awaitResult(saves);
 
         assertThat(counts).extracting(count -> simulation.awaitResult(count).count()).containsOnly(4L, 8L);
-        System.out.println("XX " + usesDelegates + " " + counts.size() + " " + getRetryCount()); // XX
         assertThat(getRetryCount()).isPositive();
+    }
+
+    @Test
+    void aCountThatMeetsAnotherSaveInEachAttemptNamesTheTag() {
+        startCluster(false);
+        CompletableFuture<?> saves = repeatSaves(cluster.nodes.getFirst(), 1_000);
+        CompletableFuture<CountResponse> count = startDelayedCount("old OR target", TagVersionsInReadsTest::readsLastRange);
+
+        assertThat(cluster.awaitError(count, ErrorCode.TAG_INCOMPLETE).getDetail()).contains("target").doesNotContain("old");
+        assertThat(saves).isNotDone();
     }
 
     @ParameterizedTest
@@ -265,6 +273,10 @@ class TagVersionsInReadsTest {
         CompletableFuture<CountResponse> count = queries.count(expression, EVERYWHERE);
         simulation.runFor(Duration.ofMillis(20));
         return count;
+    }
+
+    private static boolean readsLastRange(Request.Frame frame) {
+        return frame.targets().getLast().interval().lastId() == Long.MAX_VALUE;
     }
 
     private long countUsers(String expression) {
