@@ -39,7 +39,11 @@ public enum ErrorCode {
 
     /** Returns whether the same request can succeed later or through another node. */
     public boolean isRetryable() {
-        return this == OVERLOADED || this == RANGE_UNAVAILABLE || this == TAG_INCOMPLETE || this == TIMEOUT || this == TRANSPORT;
+        return this == OVERLOADED
+                || this == RANGE_UNAVAILABLE
+                || this == TAG_INCOMPLETE
+                || this == TIMEOUT
+                || this == TRANSPORT;
     }
 
     /** Parses the {@code code} field. A code that a later server version adds becomes {@link #INTERNAL}. */

@@ -1,8 +1,5 @@
 package io.orthant.server.backup;
 
-import io.orthant.server.coordinator.read.PinnedRange;
-import io.orthant.server.coordinator.read.ReadVersion;
-import java.util.concurrent.atomic.AtomicReference;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -16,8 +13,10 @@ import io.orthant.server.backup.BackupMessages.VerifyTask;
 import io.orthant.server.backup.BackupMessages.WriteTask;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.coordinator.read.PinnedRange;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.read.ReadVersion;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
@@ -43,6 +42,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -108,8 +108,8 @@ public final class BackupCoordinator {
                     .toString();
             directory.createDirectory();
             try {
-AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
-List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval, version));
+                AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
+                List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval, version));
                 Manifest manifest =
                         new Manifest(Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, files);
                 manifest.checkTiling();
@@ -154,7 +154,8 @@ List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval, 
 
     /** The first call sets {@code version}. A range that is pinned again after a failure must still have those tags. */
     private List<Assignment> assignWrites(IdInterval interval, AtomicReference<@Nullable ReadVersion> version) {
-        List<PinnedRange> pins = queries.pinRanges(getReadOptions(interval).withVersion(version.get())).join();
+        List<PinnedRange> pins = queries.pinRanges(getReadOptions(interval).withVersion(version.get()))
+                .join();
         version.compareAndSet(null, pins.getFirst().version());
         return pins.stream()
                 .map(pin -> new Assignment(pin.nodeId(), pin.interval(), new WriteTask(pin)))

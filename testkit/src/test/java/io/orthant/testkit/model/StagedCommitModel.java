@@ -95,7 +95,11 @@ final class StagedCommitModel {
     private record PartialAnswer(Copy copy, int completedId, int forgottenId) {}
 
     /** What earlier attempts have learned, and the first partial answer of this attempt. */
-    private record Query(int committedMask, int completedId, int firstRange, @Nullable PartialAnswer first) {}
+    private record Query(
+            int committedMask,
+            int completedId,
+            int firstRange,
+            @Nullable PartialAnswer first) {}
 
     private enum Add {
         NOT_SENT,
@@ -121,7 +125,11 @@ final class StagedCommitModel {
         StagedCommitModel model = new StagedCommitModel(rules);
         Range range = new Range(new Version(INITIAL_TAGS, Map.of(), 0, 0), null);
         model.visitState(new State(
-                operations, List.of(), Collections.nCopies(RANGE_COUNT, range), Add.NOT_SENT, new Query(0, 0, 0, null)));
+                operations,
+                List.of(),
+                Collections.nCopies(RANGE_COUNT, range),
+                Add.NOT_SENT,
+                new Query(0, 0, 0, null)));
         while (model.violation == Violation.NONE && !model.frontier.isEmpty()) {
             State state = model.frontier.remove();
             model.checkIdleState(state);
@@ -139,7 +147,8 @@ final class StagedCommitModel {
     private void beginOperations(State state) {
         for (Operation operation : state.waiting) {
             if (!rules.contains(Rule.SERIALIZE_CONFLICTS)
-                    || state.log.stream().allMatch(other -> other.isComplete() || !operation.conflictsWith(other.operation))) {
+                    || state.log.stream()
+                            .allMatch(other -> other.isComplete() || !operation.conflictsWith(other.operation))) {
                 List<Operation> waiting = new ArrayList<>(state.waiting);
                 waiting.remove(operation);
                 List<Progress> log = new ArrayList<>(state.log);
@@ -163,7 +172,8 @@ final class StagedCommitModel {
                     || (progress.acknowledgedMask != 0 && !rules.contains(Rule.COMMIT_AFTER_ALL_STAGES))) {
                 boolean replacesUser = state.add == Add.MUST_SURVIVE && operation.target == 0 && operation.source != 0;
                 List<Progress> log = replaceElement(state.log, index, new Progress(operation, Decision.COMMITTED, 0));
-                visitState(new State(state.waiting, log, state.ranges, replacesUser ? Add.MAY_BE_REPLACED : state.add, state.query));
+                visitState(new State(
+                        state.waiting, log, state.ranges, replacesUser ? Add.MAY_BE_REPLACED : state.add, state.query));
             }
         }
     }
@@ -183,7 +193,8 @@ final class StagedCommitModel {
         for (int id = 1; id <= state.log.size(); id++) {
             Progress progress = state.log.get(id - 1);
             if (id > version.completedId || !rules.contains(Rule.REFUSE_BELOW_WATERMARK)) {
-                applyEntry(state, index, stageCopy(version, id, progress.operation), new PendingEntry(version, id, true));
+                applyEntry(
+                        state, index, stageCopy(version, id, progress.operation), new PendingEntry(version, id, true));
                 if (progress.decision != Decision.OPEN) {
                     applyEntry(state, index, resolveCopy(version, id, progress), new PendingEntry(version, id, false));
                 }
@@ -218,7 +229,8 @@ final class StagedCommitModel {
             return state;
         }
         Progress next = new Progress(progress.operation, progress.decision, progress.acknowledgedMask | (1 << index));
-        return new State(state.waiting, replaceElement(state.log, entry.id - 1, next), state.ranges, state.add, state.query);
+        return new State(
+                state.waiting, replaceElement(state.log, entry.id - 1, next), state.ranges, state.add, state.query);
     }
 
     private Version stageCopy(Version version, int id, Operation operation) {
@@ -254,7 +266,8 @@ final class StagedCommitModel {
         if (rules.contains(Rule.UPDATE_BOTH_COPIES)) {
             staged.replaceAll((id, copy) -> state.log.get(id - 1).operation.target == 0 ? copy.withUser() : copy);
         }
-        List<Copy> tags = replaceElement(version.tags, 0, version.tags.getFirst().withUser());
+        List<Copy> tags =
+                replaceElement(version.tags, 0, version.tags.getFirst().withUser());
         State next = new State(state.waiting, state.log, state.ranges, Add.MUST_SURVIVE, state.query);
         visitRange(next, 0, new Version(tags, staged, version.completedId, version.forgottenId), null);
     }
@@ -265,7 +278,8 @@ final class StagedCommitModel {
             return;
         }
         Range range = state.ranges.get(index);
-        for (Version version : range.pending == null ? List.of(range.version) : List.of(range.version, range.pending.previous)) {
+        for (Version version :
+                range.pending == null ? List.of(range.version) : List.of(range.version, range.pending.previous)) {
             PartialAnswer answer = evaluateQuery(state, query, version);
             Query next = query.first == null
                     ? new Query(query.committedMask, query.completedId, index, answer)
@@ -302,7 +316,8 @@ final class StagedCommitModel {
             return null;
         }
         int committedMask = (query.committedMask | (1 << first.copy.id) | (1 << second.copy.id)) & ~1;
-        return new Query(committedMask, rules.contains(Rule.CARRY_WATERMARK) ? Math.max(completedId, forgottenId) : 0, 0, null);
+        return new Query(
+                committedMask, rules.contains(Rule.CARRY_WATERMARK) ? Math.max(completedId, forgottenId) : 0, 0, null);
     }
 
     /** If no operation makes progress, the second attempt must answer. */
@@ -326,16 +341,23 @@ final class StagedCommitModel {
                 return;
             }
             if (progress.decision == Decision.COMMITTED) {
-                expected = replaceElement(expected, progress.operation.target, progress.operation.computeResult(id, expected));
+                expected = replaceElement(
+                        expected, progress.operation.target, progress.operation.computeResult(id, expected));
             }
         }
         for (Range range : state.ranges) {
             for (int tag = 0; tag < expected.size(); tag++) {
-                checkProperty(range.version.tags.get(tag).lineage.equals(expected.get(tag).lineage), Violation.NOT_SERIAL);
+                checkProperty(
+                        range.version.tags.get(tag).lineage.equals(expected.get(tag).lineage), Violation.NOT_SERIAL);
             }
-            checkProperty(range.version.completedId < state.log.size() || range.version.stagedById.isEmpty(), Violation.LEAKED_COPY);
+            checkProperty(
+                    range.version.completedId < state.log.size() || range.version.stagedById.isEmpty(),
+                    Violation.LEAKED_COPY);
         }
-        checkProperty(state.add != Add.MUST_SURVIVE || state.ranges.getFirst().version.tags.getFirst().hasUser, Violation.LOST_ADD);
+        checkProperty(
+                state.add != Add.MUST_SURVIVE
+                        || state.ranges.getFirst().version.tags.getFirst().hasUser,
+                Violation.LOST_ADD);
     }
 
     private void checkProperty(boolean isSatisfied, Violation kind) {

@@ -38,14 +38,16 @@ class StagedCommitModelTest {
         "CARRY_WATERMARK, a=b, BLOCKED_QUERY"
     })
     void failsWithoutRule(Rule rule, String scenario, Violation expected) {
-        Result result = StagedCommitModel.exploreStates(parseScenario(scenario), EnumSet.complementOf(EnumSet.of(rule)));
+        Result result =
+                StagedCommitModel.exploreStates(parseScenario(scenario), EnumSet.complementOf(EnumSet.of(rule)));
         assertThat(result.violation()).isEqualTo(expected);
     }
 
     private static List<Operation> parseScenario(String scenario) {
         return Stream.of(scenario.split(" "))
                 .map(text -> new Operation(
-                        text.charAt(0) - 'a', text.charAt(2) == '-' ? StagedCommitModel.NO_SOURCE : text.charAt(2) - 'a'))
+                        text.charAt(0) - 'a',
+                        text.charAt(2) == '-' ? StagedCommitModel.NO_SOURCE : text.charAt(2) - 'a'))
                 .toList();
     }
 }

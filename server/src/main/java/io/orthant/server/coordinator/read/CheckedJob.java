@@ -83,34 +83,46 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
 
     /** Runs the job over the request's interval. If it succeeds, the caller must release the pin. */
     CompletableFuture<Answer> run(ReadContext context, Query.Mode mode, boolean isPinned) {
-        return runAttempt(new ConsistentRead(context, job, context.options().interval(), mode, isPinned), ReadVersion.INITIAL, 1);
+        return runAttempt(
+                new ConsistentRead(context, job, context.options().interval(), mode, isPinned), ReadVersion.INITIAL, 1);
     }
 
     private CompletableFuture<Answer> runAttempt(ConsistentRead reader, ReadVersion minimum, int attemptCount) {
         ReadVersion required = reader.context().options().version();
-        return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum).thenCompose(read -> {
-            if (required != null) {
-// Clients repeat a request after tag_incomplete, which is futile for a part of an outdated export plan.
-read.requireVersion(reader.context(), required, job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
-            }
-            if (read.jobResult().missingOperands().length == 0) {
-                return CompletableFuture.completedFuture(new Answer(read, List.of()));
-            }
-            return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
-                if (failure != null) {
-                    read.releasePin(reader.context());
-                }
-            });
-        });
+        return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum)
+                .thenCompose(read -> {
+                    if (required != null) {
+                        // Clients repeat a request after tag_incomplete, which is futile for a part of an outdated
+                        // export plan.
+                        read.requireVersion(
+                                reader.context(),
+                                required,
+                                job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
+                    }
+                    if (read.jobResult().missingOperands().length == 0) {
+                        return CompletableFuture.completedFuture(new Answer(read, List.of()));
+                    }
+                    return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            read.releasePin(reader.context());
+                        }
+                    });
+                });
     }
 
-    private CompletableFuture<Answer> verifyMissing(ConsistentRead reader, ConsistentRead.Result read, int attemptCount) {
+    private CompletableFuture<Answer> verifyMissing(
+            ConsistentRead reader, ConsistentRead.Result read, int attemptCount) {
         ReadContext context = reader.context();
         List<Operand> missing = selectMissing(operands, read.jobResult());
         // Only this job looks every operand up in every range. It gets half of the remaining time, so that ranges
         // outside the interval cannot make the query fail (P4).
         Job check = new Job(
-                Job.Kind.CHECK_TAGS, missing.stream().map(Operand::toExpression).toList(), missing.size(), Job.NO_PIN, null, read.version().committedIds());
+                Job.Kind.CHECK_TAGS,
+                missing.stream().map(Operand::toExpression).toList(),
+                missing.size(),
+                Job.NO_PIN,
+                null,
+                read.version().committedIds());
         return context.withTimeout((context.deadlineNanos() - context.getNanoTime()) / 2)
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
                 .thenCompose(result -> {
@@ -129,7 +141,8 @@ read.requireVersion(reader.context(), required, job.kind() == Job.Kind.COUNT ? E
                 });
     }
 
-    private static CompletableFuture<List<String>> listUnverifiedTags(ReadContext context, List<Operand> missing, JobResult check) {
+    private static CompletableFuture<List<String>> listUnverifiedTags(
+            ReadContext context, List<Operand> missing, JobResult check) {
         // A query over all IDs has heard from every range, so it has no unverified tags.
         boolean isConclusive = check.status() == JobResult.Status.COMPLETE;
         if (!isConclusive && !missing.isEmpty() && context.options().interval().equals(IdInterval.ALL)) {

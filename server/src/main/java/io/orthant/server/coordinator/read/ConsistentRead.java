@@ -33,7 +33,8 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
             if (newerTag != null) {
                 releasePin(context);
                 throw new OrthantException(
-                        errorCode, newerTag + " was saved, replaced or dropped after other ranges were read; start again");
+                        errorCode,
+                        newerTag + " was saved, replaced or dropped after other ranges were read; start again");
             }
         }
     }
@@ -54,20 +55,21 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
         // With one pin for all attempts, a late frame of an earlier one could overwrite a version with staged copies.
         long pinId = isPinned ? context.createPinId() : Job.NO_PIN;
         Query.Mode attemptMode = attemptCount > MAX_SHARED_ATTEMPT_COUNT ? mode.toUnshared() : mode;
-        return context.runJob(job.forAttempt(pinId, minimum.committedIds()), interval, attemptMode).thenCompose(jobResult -> {
-            Result result = new Result(jobResult, pinId, minimum.addOperations(jobResult.digest()));
-            String mixedTag = minimum.findMixedTag(jobResult.digest());
-            if (mixedTag == null) {
-                return CompletableFuture.completedFuture(result);
-            }
-            result.releasePin(context);
-            long now = context.getNanoTime();
-            boolean isNearDeadline = attemptCount > 1 && context.deadlineNanos() - now < 2 * (now - startNanos);
-            if (attemptCount == MAX_ATTEMPT_COUNT || isNearDeadline) {
-                throw createTagIncomplete(mixedTag);
-            }
-            context.services().tagRetryCounter().increment();
-            return runAttempt(result.version, attemptCount + 1);
-        });
+        return context.runJob(job.forAttempt(pinId, minimum.committedIds()), interval, attemptMode)
+                .thenCompose(jobResult -> {
+                    Result result = new Result(jobResult, pinId, minimum.addOperations(jobResult.digest()));
+                    String mixedTag = minimum.findMixedTag(jobResult.digest());
+                    if (mixedTag == null) {
+                        return CompletableFuture.completedFuture(result);
+                    }
+                    result.releasePin(context);
+                    long now = context.getNanoTime();
+                    boolean isNearDeadline = attemptCount > 1 && context.deadlineNanos() - now < 2 * (now - startNanos);
+                    if (attemptCount == MAX_ATTEMPT_COUNT || isNearDeadline) {
+                        throw createTagIncomplete(mixedTag);
+                    }
+                    context.services().tagRetryCounter().increment();
+                    return runAttempt(result.version, attemptCount + 1);
+                });
     }
 }

@@ -27,6 +27,10 @@ public record ExportPlan(long count, List<Part> parts, List<String> unverifiedTa
                                 .toList()));
             }
         }
-        return new ExportPlan(answer.result().values()[0], parts, answer.unverifiedTags(), answer.read().version());
+        return new ExportPlan(
+                answer.result().values()[0],
+                parts,
+                answer.unverifiedTags(),
+                answer.read().version());
     }
 }

@@ -4,7 +4,6 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.protocol.Job;
-import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -151,23 +150,25 @@ final class PinnedAudience {
     private CompletableFuture<Void> pinAgain(Part part, ReadContext context) {
         IdInterval interval = part.tile().getInterval();
         Job job = new Job(Job.Kind.COUNT, List.of(expression), 0, Job.NO_PIN);
-        return new ConsistentRead(context, job, interval, Query.Mode.BULK, true).readAtLeast(readVersion).thenAccept(result -> {
-result.requireVersion(context, readVersion, ErrorCode.TAG_INCOMPLETE);
-            // Another cursor may have replaced the part meanwhile.
-            if (!isClosed && partsByLastId.remove(interval.lastId(), part)) {
-                addParts(result);
-            } else {
-                result.releasePin(context);
-            }
-            if (isClosed) {
-                throw context.createTimeout();
-            }
-        });
+        return new ConsistentRead(context, job, interval, Query.Mode.BULK, true)
+                .readAtLeast(readVersion)
+                .thenAccept(result -> {
+                    result.requireVersion(context, readVersion, ErrorCode.TAG_INCOMPLETE);
+                    // Another cursor may have replaced the part meanwhile.
+                    if (!isClosed && partsByLastId.remove(interval.lastId(), part)) {
+                        addParts(result);
+                    } else {
+                        result.releasePin(context);
+                    }
+                    if (isClosed) {
+                        throw context.createTimeout();
+                    }
+                });
     }
 
     private void addParts(ConsistentRead.Result count) {
-long pinId = count.pinId();
-List<Tile> tiles = count.jobResult().tiles();
+        long pinId = count.pinId();
+        List<Tile> tiles = count.jobResult().tiles();
         if (!tiles.isEmpty()) {
             tilesByPinId.put(pinId, tiles);
         }

@@ -98,7 +98,12 @@ public final class QueryCoordinator {
         loop = environment.loop();
         RpcClient rpc = new RpcClient(environment, transport);
         services = new ReadContext.Services(
-                environment, transport, view, rpc, new Dispatcher(environment, view, rpc, fanOut), environment.metrics().counter("orthant.read.tag.retries"));
+                environment,
+                transport,
+                view,
+                rpc,
+                new Dispatcher(environment, view, rpc, fanOut),
+                environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(loop);
         bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
         frameService = new FrameService(environment, replicas, pins, bulkPacer::recordCountLatency);
@@ -191,8 +196,7 @@ public final class QueryCoordinator {
                     .<ExportStream>thenApply(answer -> new Export(
                             context,
                             bulkPacer,
-                            new PinnedAudience(
-                                    expression, answer.read(), context, isRoaring),
+                            new PinnedAudience(expression, answer.read(), context, isRoaring),
                             format,
                             answer.unverifiedTags(),
                             () -> exportCount--))
@@ -230,16 +234,20 @@ public final class QueryCoordinator {
      * PinTable#EXPIRY_NANOS}.
      */
     public CompletableFuture<List<PinnedRange>> pinRanges(ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix("");
-        return submitRequest(options, false, context -> job.run(context, Query.Mode.ITEMIZED, true)
-                    .thenApply(answer -> answer.result().tiles().stream()
-                            .map(tile -> new PinnedRange(
-                                    tile.getInterval(),
-                                    tile.nodeId(),
-                                    answer.read().pinId(),
-                                    tile.evaluation().appliedIndex(),
-                                    answer.read().version()))
-                            .toList()));
+        CheckedJob job =
+                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix("");
+        return submitRequest(
+                options,
+                false,
+                context -> job.run(context, Query.Mode.ITEMIZED, true)
+                        .thenApply(answer -> answer.result().tiles().stream()
+                                .map(tile -> new PinnedRange(
+                                        tile.getInterval(),
+                                        tile.nodeId(),
+                                        answer.read().pinId(),
+                                        tile.evaluation().appliedIndex(),
+                                        answer.read().version()))
+                                .toList()));
     }
 
     /** Returns the fence of every range, each from a fresh version. */

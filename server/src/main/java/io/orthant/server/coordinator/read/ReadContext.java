@@ -32,7 +32,12 @@ import java.util.function.BooleanSupplier;
 record ReadContext(Services services, ReadOptions options, long deadlineNanos, BooleanSupplier isAbandoned) {
     /** What all requests of a node share. */
     record Services(
-            Environment environment, Transport transport, ClusterView view, RpcClient rpc, Dispatcher dispatcher, Counter tagRetryCounter) {}
+            Environment environment,
+            Transport transport,
+            ClusterView view,
+            RpcClient rpc,
+            Dispatcher dispatcher,
+            Counter tagRetryCounter) {}
 
     long getNanoTime() {
         return services.environment().loop().getNanoTime();

@@ -1,8 +1,8 @@
 package io.orthant.server.coordinator.read;
 
-import org.jspecify.annotations.Nullable;
 import io.orthant.bitmap.IdInterval;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of every query.
@@ -12,7 +12,11 @@ import java.util.concurrent.TimeUnit;
  * @param version unless null, the query fails if one of its tags is newer than this
  */
 public record ReadOptions(
-        IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence, @Nullable ReadVersion version) {
+        IdInterval interval,
+        boolean allowsUnknownTags,
+        long timeoutMillis,
+        boolean ignoresRestoreFence,
+        @Nullable ReadVersion version) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
@@ -20,7 +24,8 @@ public record ReadOptions(
         this(interval, allowsUnknownTags, timeoutMillis, false);
     }
 
-    public ReadOptions(IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
+    public ReadOptions(
+            IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
         this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null);
     }
 

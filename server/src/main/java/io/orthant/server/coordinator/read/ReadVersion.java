@@ -26,14 +26,18 @@ public record ReadVersion(long completedId, List<Long> committedIds) {
     public static ReadVersion parseText(String text) {
         try {
             List<Long> ids = Stream.of(text.split("-", -1)).map(Long::parseLong).toList();
-            return new ReadVersion(ids.getFirst(), ids.stream().skip(1).sorted().distinct().toList());
+            return new ReadVersion(
+                    ids.getFirst(), ids.stream().skip(1).sorted().distinct().toList());
         } catch (NumberFormatException e) {
-            throw new OrthantException(ErrorCode.INVALID_REQUEST, "\"version\" is not a value that /v1/export/plan returns", e);
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "\"version\" is not a value that /v1/export/plan returns", e);
         }
     }
 
     public String toText() {
-        return Stream.concat(Stream.of(completedId), committedIds.stream()).map(String::valueOf).collect(Collectors.joining("-"));
+        return Stream.concat(Stream.of(completedId), committedIds.stream())
+                .map(String::valueOf)
+                .collect(Collectors.joining("-"));
     }
 
     /** Returns the version that also has each operation that a range of {@code digest} has. */
@@ -58,7 +62,8 @@ public record ReadVersion(long completedId, List<Long> committedIds) {
      */
     @Nullable
     String findMixedTag(OperationDigest digest) {
-        // The highest completedId of the ranges would be wrong: another range may have been read before that operation began.
+        // The highest completedId of the ranges would be wrong: another range may have been read before that operation
+        // began.
         return findTagAbove(Math.max(completedId, digest.completedId()), digest, entry -> !entry.isInAllRanges());
     }
 
@@ -68,7 +73,8 @@ public record ReadVersion(long completedId, List<Long> committedIds) {
         return findTagAbove(completedId, digest, entry -> !committedIds.contains(entry.operationId()));
     }
 
-    private static @Nullable String findTagAbove(long ignoredId, OperationDigest digest, Predicate<OperationDigest.Entry> filter) {
+    private static @Nullable String findTagAbove(
+            long ignoredId, OperationDigest digest, Predicate<OperationDigest.Entry> filter) {
         for (OperationDigest.Entry entry : digest.entries()) {
             if (entry.operationId() > ignoredId && filter.test(entry)) {
                 return entry.tag().isEmpty() ? UNNAMED_TAG : "tag " + TagNames.describe(entry.tag());

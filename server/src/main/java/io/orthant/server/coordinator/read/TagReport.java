@@ -66,7 +66,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                 tags == null ? check.withListedPrefix(prefix) : check,
                 new Request.TagQuery(
                         expression,
-prefix,
+                        prefix,
                         null,
                         limit,
                         tags,
@@ -132,8 +132,8 @@ prefix,
     private CompletableFuture<Totals> readTotals(ReadContext context, int failureCount) {
         return check.run(context, check.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
                 .thenCompose(answer -> {
-long pinId = answer.read().pinId();
-List<Tile> tiles = answer.result().tiles();
+                    long pinId = answer.read().pinId();
+                    List<Tile> tiles = answer.result().tiles();
                     return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
                         context.releasePin(pinId, tiles);
                         return received instanceof Response.TagTotals totals

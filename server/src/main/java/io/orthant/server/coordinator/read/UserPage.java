@@ -28,11 +28,8 @@ final class UserPage {
             ReadContext context, CheckedJob count, int limit, IntConsumer sizeListener) {
         return count.run(context, count.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
                 .thenCompose(answer -> {
-                    PinnedAudience audience = new PinnedAudience(
-                            count.job().arguments().getFirst(),
-answer.read(),
-                            context,
-                            false);
+                    PinnedAudience audience =
+                            new PinnedAudience(count.job().arguments().getFirst(), answer.read(), context, false);
                     return CompletableFuture.completedFuture(
                                     (int) Math.min(limit, answer.result().values()[0]))
                             .thenAccept(sizeListener::accept)

@@ -8,7 +8,6 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
-import io.orthant.client.OrthantException;
 import io.orthant.client.api.*;
 import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.CountResponse;
@@ -21,13 +20,7 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.simulated.*;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Compares every kind of query with sorted sets, and checks its errors. */
 class QueryResultsTest {
@@ -392,5 +384,4 @@ class QueryResultsTest {
             QueryCoordinator entry, String expression, ExportFormat format, ReadOptions options) {
         return simulation.awaitResult(entry.openExport(expression, format, options));
     }
-
 }

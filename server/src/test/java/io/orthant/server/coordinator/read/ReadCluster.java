@@ -1,24 +1,17 @@
 package io.orthant.server.coordinator.read;
 
-import io.orthant.server.coordinator.tags.TagCoordinator;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.DataInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
-import io.orthant.client.api.ExportFormat;
-import io.orthant.client.OrthantException;
-import io.orthant.client.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.ExportFormat;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteMessages;
 import io.orthant.server.coordinator.write.WriteOptions;
@@ -33,6 +26,13 @@ import io.orthant.server.replica.ReplicaMessages;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.*;
 import io.orthant.server.transport.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Simulated nodes with real replicas and placement. By default, ranges change only when a test says so. */
 final class ReadCluster {
@@ -56,7 +57,9 @@ final class ReadCluster {
             SimulatedProcess process,
             ClusterAdmin admin,
             WriteCoordinator writes,
-            QueryCoordinator queries, TagCoordinator tags, LocalReplicas replicas) {
+            QueryCoordinator queries,
+            TagCoordinator tags,
+            LocalReplicas replicas) {
         String getNodeId() {
             return machine.getNodeId();
         }
@@ -215,13 +218,13 @@ final class ReadCluster {
         Placement placement = new Placement(environment, transport, replicas, options);
         WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView());
         QueryCoordinator queries = new QueryCoordinator(environment, transport, replicas, placement.getView(), fanOut);
-TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);
+        TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);
         environment.loop().execute(() -> {
             placement.start();
             replicas.start();
             writes.start();
             queries.start();
-tags.start();
+            tags.start();
         });
         return new TestNode(machine, process, placement.getAdmin(), writes, queries, tags, replicas);
     }

@@ -47,7 +47,8 @@ class TagVersionsInReadsTest {
     private static final long[] OLD_IDS = listIds(0, 1);
     private static final long[] NEW_IDS = listIds(1, 3);
     private static final WriteOptions WRITE = WriteOptions.withTimeout(Duration.ofSeconds(30));
-    private static final ReadOptions LAST_RANGE = new ReadOptions(new IdInterval(3 * RANGE_SIZE, Long.MAX_VALUE), false, 5_000);
+    private static final ReadOptions LAST_RANGE =
+            new ReadOptions(new IdInterval(3 * RANGE_SIZE, Long.MAX_VALUE), false, 5_000);
 
     private ReadCluster cluster;
     private Simulation simulation;
@@ -67,14 +68,25 @@ class TagVersionsInReadsTest {
         assertThat(countUsers("target")).isEqualTo(8);
         assertThat(getRetryCount()).isEqualTo(1);
         assertThat(countUsers("ANY(tar*)")).isEqualTo(8);
-        assertThat(simulation.awaitResult(queries.countAll(List.of("old", "target"), EVERYWHERE)).counts()).containsExactly(4, 8);
-        assertThat(simulation.awaitResult(queries.computeOverlap(List.of("new", "target"), EVERYWHERE)).counts()[0]).containsExactly(8, 8);
-        for (TagSelection selection : List.of(new TagSelection("t", null, null), new TagSelection(null, List.of("target"), null))) {
-            assertThat(simulation.awaitResult(queries.computeBreakdown("new", selection, EVERYWHERE)).tags())
+        assertThat(simulation
+                        .awaitResult(queries.countAll(List.of("old", "target"), EVERYWHERE))
+                        .counts())
+                .containsExactly(4, 8);
+        assertThat(simulation.awaitResult(queries.computeOverlap(List.of("new", "target"), EVERYWHERE))
+                        .counts()[0])
+                .containsExactly(8, 8);
+        for (TagSelection selection :
+                List.of(new TagSelection("t", null, null), new TagSelection(null, List.of("target"), null))) {
+            assertThat(simulation
+                            .awaitResult(queries.computeBreakdown("new", selection, EVERYWHERE))
+                            .tags())
                     .containsExactly(new TagCount("target", 8));
         }
         assertThat(listTags("t")).containsExactly(new TagCount("target", 8));
-        assertThat(simulation.awaitResult(queries.listUsers("target", 100, EVERYWHERE, _ -> {})).userIds()).isEqualTo(NEW_IDS);
+        assertThat(simulation
+                        .awaitResult(queries.listUsers("target", 100, EVERYWHERE, _ -> {}))
+                        .userIds())
+                .isEqualTo(NEW_IDS);
         for (ExportFormat format : ExportFormat.values()) {
             assertThat(exportTarget(format, EVERYWHERE, () -> {})).isEqualTo(NEW_IDS);
         }
@@ -90,30 +102,42 @@ class TagVersionsInReadsTest {
     @ValueSource(booleans = {false, true})
     void everyReadSeesAHalfSwitchedDropAsComplete(boolean dropsPrefix) {
         startCluster(false);
-        switchOneRange(stageOperation(new TagOperation.Drop(dropsPrefix ? TagSet.ofPrefix("ta") : TagSet.ofName("target"))));
+        switchOneRange(
+                stageOperation(new TagOperation.Drop(dropsPrefix ? TagSet.ofPrefix("ta") : TagSet.ofName("target"))));
 
         cluster.awaitError(queries.count("target", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         cluster.awaitError(queries.count("ANY(t*)", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         ReadOptions switchedRange = new ReadOptions(new IdInterval(RANGE_SIZE, 2 * RANGE_SIZE - 1), false, 5_000);
         cluster.awaitError(queries.count("target", switchedRange), ErrorCode.UNKNOWN_TAG);
-        assertThat(simulation.awaitResult(queries.count("target", new ReadOptions(IdInterval.ALL, true, 5_000))).count()).isZero();
+        assertThat(simulation
+                        .awaitResult(queries.count("target", new ReadOptions(IdInterval.ALL, true, 5_000)))
+                        .count())
+                .isZero();
         assertThat(listTags("")).extracting(TagCount::tag).containsExactly("new", "old");
         assertThat(simulation.awaitResult(queries.pinRanges(EVERYWHERE)))
                 .hasSize(RANGE_COUNT)
-                .allSatisfy(pin -> assertThat(cluster.getNode(pin.nodeId()).queries().findPinnedVersion(pin).listTags("", null, 10))
+                .allSatisfy(pin -> assertThat(cluster.getNode(pin.nodeId())
+                                .queries()
+                                .findPinnedVersion(pin)
+                                .listTags("", null, 10))
                         .containsExactly("new", "old"));
     }
 
     @Test
     void aHalfSwitchedReplaceAddsItsUsersInAllRanges() {
         startCluster(false);
-        UpdateBatch members = new UpdateBatch.Builder().append(UpdateBatch.Kind.ADD, "created", IdSet.of(listIds(10, 15))).build();
-        simulation.awaitResult(entry.tags().beginReplacement(TagSet.ofName("created"), WRITE).thenCompose(replacement -> replacement.addMembers(members)));
+        UpdateBatch members = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "created", IdSet.of(listIds(10, 15)))
+                .build();
+        simulation.awaitResult(entry.tags()
+                .beginReplacement(TagSet.ofName("created"), WRITE)
+                .thenCompose(replacement -> replacement.addMembers(members)));
         assertThat(countUsers("NOT old")).isEqualTo(8);
         switchOneRange(1);
 
         assertThat(countUsers("NOT old")).isEqualTo(28);
-        assertThat(simulation.awaitResult(queries.count("created", LAST_RANGE)).count()).isEqualTo(5);
+        assertThat(simulation.awaitResult(queries.count("created", LAST_RANGE)).count())
+                .isEqualTo(5);
     }
 
     @ParameterizedTest
@@ -133,7 +157,8 @@ class TagVersionsInReadsTest {
     @Test
     void aTagThatIsCreatedBeforeTheCheckForUnknownTagsDoesNotCountAsEmpty() {
         startCluster(false);
-        CompletableFuture<CountResponse> count = startDelayedCount("created", frame -> frame.jobs().stream().anyMatch(job -> job.kind() == Job.Kind.CHECK_TAGS));
+        CompletableFuture<CountResponse> count = startDelayedCount(
+                "created", frame -> frame.jobs().stream().anyMatch(job -> job.kind() == Job.Kind.CHECK_TAGS));
         saveTag("created", "new");
 
         assertThat(count).isNotDone();
@@ -144,7 +169,8 @@ class TagVersionsInReadsTest {
     @ValueSource(booleans = {false, true})
     void countsSucceedDuringBackToBackSaves(boolean usesDelegates) {
         startCluster(usesDelegates);
-        CompletableFuture<Void> saves = CompletableFuture.allOf(repeatSaves(cluster.nodes.get(0), 100), repeatSaves(cluster.nodes.get(4), 100));
+        CompletableFuture<Void> saves =
+                CompletableFuture.allOf(repeatSaves(cluster.nodes.get(0), 100), repeatSaves(cluster.nodes.get(4), 100));
         List<CompletableFuture<CountResponse>> counts = new ArrayList<>();
         while (!saves.isDone()) {
             counts.add(queries.count("target", EVERYWHERE));
@@ -152,7 +178,9 @@ class TagVersionsInReadsTest {
         }
         simulation.awaitResult(saves);
 
-        assertThat(counts).extracting(count -> simulation.awaitResult(count).count()).containsOnly(4L, 8L);
+        assertThat(counts)
+                .extracting(count -> simulation.awaitResult(count).count())
+                .containsOnly(4L, 8L);
         assertThat(getRetryCount()).isPositive();
     }
 
@@ -160,9 +188,12 @@ class TagVersionsInReadsTest {
     void aCountThatMeetsAnotherSaveInEachAttemptNamesTheTag() {
         startCluster(false);
         CompletableFuture<?> saves = repeatSaves(cluster.nodes.getFirst(), 1_000);
-        CompletableFuture<CountResponse> count = startDelayedCount("old OR target", TagVersionsInReadsTest::readsLastRange);
+        CompletableFuture<CountResponse> count =
+                startDelayedCount("old OR target", TagVersionsInReadsTest::readsLastRange);
 
-        assertThat(cluster.awaitError(count, ErrorCode.TAG_INCOMPLETE).getDetail()).contains("target").doesNotContain("old");
+        assertThat(cluster.awaitError(count, ErrorCode.TAG_INCOMPLETE).getDetail())
+                .contains("target")
+                .doesNotContain("old");
         assertThat(saves).isNotDone();
     }
 
@@ -171,7 +202,8 @@ class TagVersionsInReadsTest {
     void aStreamOutlastsASave(ExportFormat format) throws IOException {
         startCluster(false);
         long[] audience = enlargeTarget();
-        assertThat(exportTarget(format, EVERYWHERE, () -> saveTag("target", "new"))).isEqualTo(audience);
+        assertThat(exportTarget(format, EVERYWHERE, () -> saveTag("target", "new")))
+                .isEqualTo(audience);
     }
 
     @Test
@@ -180,7 +212,9 @@ class TagVersionsInReadsTest {
         enlargeTarget();
         assertThatThrownBy(() -> exportTarget(ExportFormat.TEXT, EVERYWHERE, () -> {
                     saveTag("target", "new");
-                    cluster.getNode(cluster.listRanges().getLast().leaderNodeId()).machine().killProcess();
+                    cluster.getNode(cluster.listRanges().getLast().leaderNodeId())
+                            .machine()
+                            .killProcess();
                 }))
                 .hasMessageContainingAll("tag_incomplete", "target");
     }
@@ -201,7 +235,8 @@ class TagVersionsInReadsTest {
 
     /** The entry node holds no replica, so all its frames cross the network. */
     private void startCluster(boolean usesDelegates) {
-        cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.FORWARD_TREE : FanOut.DEFAULT).createRanges(RANGE_COUNT, RANGE_SIZE);
+        cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.FORWARD_TREE : FanOut.DEFAULT)
+                .createRanges(RANGE_COUNT, RANGE_SIZE);
         simulation = cluster.simulation;
         entry = cluster.nodes.getLast();
         queries = entry.queries();
@@ -224,7 +259,8 @@ class TagVersionsInReadsTest {
     }
 
     private long stageOperation(TagOperation operation) {
-        long operationId = Admission.decode(applyStep(new TagStep.Begin(1, operation, null))).operationId();
+        long operationId = Admission.decode(applyStep(new TagStep.Begin(1, operation, null)))
+                .operationId();
         applyStep(new TagStep.Stage(operationId, operation));
         return operationId;
     }
@@ -234,9 +270,18 @@ class TagVersionsInReadsTest {
         applyStep(new TagStep.Decide(operationId, true));
         RangeInfo range = cluster.listRanges().get(1);
         ReadCluster.TestNode leader = cluster.getNode(range.leaderNodeId());
-        Write write = new Write(range.descriptor().interval(), "test", 1, new Operation.ChangeTags(new TagStep.Resolve(operationId, true, 0)));
+        Write write = new Write(
+                range.descriptor().interval(),
+                "test",
+                1,
+                new Operation.ChangeTags(new TagStep.Resolve(operationId, true, 0)));
         CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-        leader.process().getEnvironment().loop().execute(() -> leader.replicas().findReplicaContaining(RANGE_SIZE).proposeWrite(write, (result, _) -> outcome.complete(result)));
+        leader.process()
+                .getEnvironment()
+                .loop()
+                .execute(() -> leader.replicas()
+                        .findReplicaContaining(RANGE_SIZE)
+                        .proposeWrite(write, (result, _) -> outcome.complete(result)));
         assertThat(simulation.awaitResult(outcome)).isEqualTo(Outcome.DONE);
     }
 
@@ -251,32 +296,38 @@ class TagVersionsInReadsTest {
     private static CompletableFuture<?> repeatSaves(ReadCluster.TestNode node, int saveCount) {
         return saveCount == 0
                 ? CompletableFuture.allOf()
-                : node.tags().saveTag("target", saveCount % 2 == 0 ? "new" : "old", false, WRITE).thenCompose(_ -> repeatSaves(node, saveCount - 1));
+                : node.tags()
+                        .saveTag("target", saveCount % 2 == 0 ? "new" : "old", false, WRITE)
+                        .thenCompose(_ -> repeatSaves(node, saveCount - 1));
     }
 
     /** Drops unrelated tags until the ranges no longer list the earlier operations, or have even deleted their records. */
     private void advanceWatermark(boolean deletesRecords) {
         for (int index = 0; index < 8; index++) {
             String prefix = "unrelated" + index + ":";
-            List<String> names = IntStream.range(0, deletesRecords ? TagVersions.MAX_RECORD_COUNT / 4 : 1).mapToObj(number -> prefix + number).toList();
+            List<String> names = IntStream.range(0, deletesRecords ? TagVersions.MAX_RECORD_COUNT / 4 : 1)
+                    .mapToObj(number -> prefix + number)
+                    .toList();
             simulation.awaitResult(cluster.nodes.getFirst().tags().dropTags(new TagSet(names, List.of()), WRITE));
         }
     }
 
     private CompletableFuture<CountResponse> startDelayedCount(String expression, Predicate<Request.Frame> isDelayed) {
-        simulation.getNetwork().setInterceptor((senderNodeId, _, message) -> senderNodeId.equals(entry.getNodeId())
-                        && message instanceof Message.Call call
-                        && call.request() instanceof Request.Frame frame
-                        && isDelayed.test(frame)
-                ? Duration.ofSeconds(1).toNanos()
-                : 0);
+        simulation
+                .getNetwork()
+                .setInterceptor((senderNodeId, _, message) -> senderNodeId.equals(entry.getNodeId())
+                                && message instanceof Message.Call call
+                                && call.request() instanceof Request.Frame frame
+                                && isDelayed.test(frame)
+                        ? Duration.ofSeconds(1).toNanos()
+                        : 0);
         CompletableFuture<CountResponse> count = queries.count(expression, EVERYWHERE);
         simulation.runFor(Duration.ofMillis(20));
         return count;
     }
 
     private static boolean readsLastRange(Request.Frame frame) {
-        return frame.targets().getLast().interval().lastId() == Long.MAX_VALUE;
+        return frame.targets().stream().anyMatch(target -> target.interval().lastId() == Long.MAX_VALUE);
     }
 
     private long countUsers(String expression) {
@@ -284,18 +335,28 @@ class TagVersionsInReadsTest {
     }
 
     private List<TagCount> listTags(String prefix) {
-        return simulation.awaitResult(queries.listTags(prefix, null, 10, EVERYWHERE)).tags();
+        return simulation
+                .awaitResult(queries.listTags(prefix, null, 10, EVERYWHERE))
+                .tags();
     }
 
     private long[] exportLastPart(ExportPlan plan) throws IOException {
-        return exportTarget(ExportFormat.TEXT, LAST_RANGE.withVersion(ReadVersion.parseText(plan.version().toText())), () -> {});
+        return exportTarget(
+                ExportFormat.TEXT,
+                LAST_RANGE.withVersion(ReadVersion.parseText(plan.version().toText())),
+                () -> {});
     }
 
     private long[] exportTarget(ExportFormat format, ReadOptions options, Runnable afterFirstBlock) throws IOException {
-        return cluster.readExport(simulation.awaitResult(queries.openExport("target", format, options)), format, afterFirstBlock);
+        return cluster.readExport(
+                simulation.awaitResult(queries.openExport("target", format, options)), format, afterFirstBlock);
     }
 
     private double getRetryCount() {
-        return entry.process().getEnvironment().metrics().counter("orthant.read.tag.retries").count();
+        return entry.process()
+                .getEnvironment()
+                .metrics()
+                .counter("orthant.read.tag.retries")
+                .count();
     }
 }

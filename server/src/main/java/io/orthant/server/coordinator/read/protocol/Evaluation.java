@@ -25,7 +25,8 @@ public record Evaluation(
         long[] values,
         long[] missingOperands,
         List<String> tagNames,
-List<OperationDigest> digests, long costNanos,
+        List<OperationDigest> digests,
+        long costNanos,
         long restoreVersion) {
     /** Returns a copy with the values of one job, and without operands, tag names and digests. */
     public Evaluation selectValues(int offset, int valueCount) {
@@ -37,7 +38,8 @@ List<OperationDigest> digests, long costNanos,
                 leaderTerm,
                 selected,
                 new long[0],
-                List.of(), List.of(),
+                List.of(),
+                List.of(),
                 costNanos,
                 restoreVersion);
     }

@@ -1,8 +1,8 @@
 package io.orthant.server.coordinator.read.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.orthant.server.replica.RestoreFence;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each range computes for one query.
@@ -13,7 +13,13 @@ import java.util.List;
  * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
  * @param committedIds ascending; a range that has only staged one of these operations reads its staged copies
  */
-public record Job(Kind kind, List<String> arguments, int operandCount, long pinId, @Nullable String listedPrefix, List<Long> committedIds) {
+public record Job(
+        Kind kind,
+        List<String> arguments,
+        int operandCount,
+        long pinId,
+        @Nullable String listedPrefix,
+        List<Long> committedIds) {
     public static final long NO_PIN = 0;
 
     public enum Kind {

@@ -22,7 +22,8 @@ public record JobResult(
         long[] missingOperands,
         List<IdInterval> unavailableIntervals,
         List<Tile> tiles,
-        long restoreVersion, OperationDigest digest) {
+        long restoreVersion,
+        OperationDigest digest) {
 
     /** In ascending order of precedence when the results of several scopes are merged. */
     public enum Status {
@@ -41,7 +42,8 @@ public record JobResult(
                 operands.toLongArray(),
                 List.of(),
                 List.of(),
-                RestoreVersions.NO_RANGE, OperationDigest.NO_RANGE);
+                RestoreVersions.NO_RANGE,
+                OperationDigest.NO_RANGE);
     }
 
     /** Returns the result over the union of two disjoint scopes. */
@@ -71,6 +73,7 @@ public record JobResult(
                 missing.toLongArray(),
                 unavailable,
                 mergedTiles,
-                RestoreVersions.merge(restoreVersion, other.restoreVersion), digest.merge(other.digest));
+                RestoreVersions.merge(restoreVersion, other.restoreVersion),
+                digest.merge(other.digest));
     }
 }

@@ -37,6 +37,8 @@ public record OperationDigest(long completedId, long omittedId, List<Entry> entr
         }
         entriesById.forEach((operationId, own) -> merged.put(operationId, new Entry(operationId, own.tag, false)));
         return new OperationDigest(
-                Math.min(completedId, other.completedId), Math.max(omittedId, other.omittedId), List.copyOf(merged.values()));
+                Math.min(completedId, other.completedId),
+                Math.max(omittedId, other.omittedId),
+                List.copyOf(merged.values()));
     }
 }

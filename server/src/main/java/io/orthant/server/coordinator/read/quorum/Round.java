@@ -1,11 +1,11 @@
 package io.orthant.server.coordinator.read.quorum;
 
-import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
@@ -349,7 +349,8 @@ final class Round {
             List<Tile> jobTiles = batch.getMode() == Query.Mode.SHARED_BULK
                     ? selectValues(tiles, valueOffset, job.getValueCount())
                     : tiles;
-            results.add(new JobResult(status, values, missingOperands, unavailable, jobTiles, restoreVersion, digests[results.size()]));
+            results.add(new JobResult(
+                    status, values, missingOperands, unavailable, jobTiles, restoreVersion, digests[results.size()]));
             valueOffset += job.getValueCount();
             operandOffset += job.operandCount();
         }

@@ -1,12 +1,12 @@
 package io.orthant.server.coordinator.read.quorum;
 
-import java.util.List;
-import java.util.Arrays;
-import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.protocol.Tile;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

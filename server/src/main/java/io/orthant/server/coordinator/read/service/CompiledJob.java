@@ -14,7 +14,9 @@ record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean re
         List<Expression> expressions = job.kind() == Job.Kind.SUGGEST_TAGS
                 ? List.of()
                 : job.arguments().stream().map(ExpressionParser::parse).toList();
-        List<Plan> plans = job.getValueCount() == 0 ? List.of() : expressions.stream().map(Plan::compile).toList();
+        List<Plan> plans = job.getValueCount() == 0
+                ? List.of()
+                : expressions.stream().map(Plan::compile).toList();
         // A job without values may pin the versions for a breakdown, whose audience is its first expression.
         boolean readsKnownUsers = plans.isEmpty()
                 ? !expressions.isEmpty() && Plan.compile(expressions.getFirst()).readsKnownUsers()

@@ -1,10 +1,5 @@
 package io.orthant.server.coordinator.read.service;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.orthant.server.replica.tags.TagVersions;
-import org.jspecify.annotations.Nullable;
-import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
@@ -12,17 +7,21 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
+import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.replica.ReadView;
 import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.replica.tags.TagVersions;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The jobs of a frame, compiled once for all ranges. Any thread may call it. */
 final class CompiledJobs {
     private record CachedDigests(TagVersions versions, List<OperationDigest> digests) {}
-
 
     private final List<CompiledJob> jobs = new ArrayList<>();
     private final List<Plan> countPlans = new ArrayList<>();
@@ -52,7 +51,8 @@ final class CompiledJobs {
             operandCount += job.operandCount();
             totalValueCount += job.getValueCount();
         }
-        readsStagedCopies = sourceJobs.stream().anyMatch(job -> !job.committedIds().isEmpty());
+        readsStagedCopies =
+                sourceJobs.stream().anyMatch(job -> !job.committedIds().isEmpty());
         valueCount = totalValueCount;
         isFoundByOperand = new boolean[operandCount];
     }
@@ -78,11 +78,12 @@ final class CompiledJobs {
             switch (compiled.job().kind()) {
                 case COUNT -> {
                     if (compiled.sharesPass()) {
-                    System.arraycopy(counts, countIndex, values, valueIndex, planCount);
-                    countIndex += planCount;
+                        System.arraycopy(counts, countIndex, values, valueIndex, planCount);
+                        countIndex += planCount;
                     } else {
-                    long[] ownCounts = Evaluator.getForCurrentThread().countAll(compiled.plans(), version, interval);
-                    System.arraycopy(ownCounts, 0, values, valueIndex, planCount);
+                        long[] ownCounts =
+                                Evaluator.getForCurrentThread().countAll(compiled.plans(), version, interval);
+                        System.arraycopy(ownCounts, 0, values, valueIndex, planCount);
                     }
                 }
                 case OVERLAP -> {
@@ -127,7 +128,8 @@ final class CompiledJobs {
                 values,
                 missingOperands.toLongArray(),
                 tagNames,
-computeDigests(view, stagedViews), costPerPlanNanos * countPlans.size(),
+                computeDigests(view, stagedViews),
+                costPerPlanNanos * countPlans.size(),
                 RestoreVersions.readVersion(view.metadata()));
     }
 
@@ -155,7 +157,8 @@ computeDigests(view, stagedViews), costPerPlanNanos * countPlans.size(),
             return List.of(new OperationDigest(versions.completedId(), versions.forgottenId(), List.of()));
         }
         List<OperationDigest> digests = jobs.stream()
-                .map(compiled -> DigestBuilder.computeDigest(compiled, getJobView(compiled, view, stagedViews).tagVersions()))
+                .map(compiled -> DigestBuilder.computeDigest(
+                        compiled, getJobView(compiled, view, stagedViews).tagVersions()))
                 .toList();
         if (digests.stream().allMatch(digests.getFirst()::equals)) {
             digests = List.of(digests.getFirst());

@@ -43,13 +43,16 @@ final class DigestBuilder {
         if (compiled.readsKnownUsers()) {
             versions.userAddingIds().forEach(operationId -> builder.addOperation("", operationId));
         }
-        return new OperationDigest(versions.completedId(), builder.omittedId, List.copyOf(builder.entriesById.values()));
+        return new OperationDigest(
+                versions.completedId(), builder.omittedId, List.copyOf(builder.entriesById.values()));
     }
 
     private void addOperation(String tag, long operationId) {
         if (operationId > Math.max(0, versions.completedId() - LISTED_COMPLETED_ID_COUNT)
-                || (!job.committedIds().isEmpty() && operationId >= job.committedIds().getFirst())) {
-            entriesById.putIfAbsent(operationId, new OperationDigest.Entry(operationId, job.needsTagNames() ? tag : "", true));
+                || (!job.committedIds().isEmpty()
+                        && operationId >= job.committedIds().getFirst())) {
+            entriesById.putIfAbsent(
+                    operationId, new OperationDigest.Entry(operationId, job.needsTagNames() ? tag : "", true));
         } else {
             omittedId = Math.max(omittedId, operationId);
         }

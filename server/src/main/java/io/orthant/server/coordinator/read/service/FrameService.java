@@ -129,8 +129,8 @@ public final class FrameService {
             FrameWork.Slot slot = new FrameWork.Slot(work, index);
             Assignment assignment = evaluators.get(index);
             LocalReplica replica = assignment.replica();
-            Runnable start = () ->
-                    replica.awaitView(assignment.minimumIndex(), view -> prepareView(frame, slot, replica, view));
+            Runnable start =
+                    () -> replica.awaitView(assignment.minimumIndex(), view -> prepareView(frame, slot, replica, view));
             if (assignment.minimumIndex() == 0 && !replica.isLeader()) {
                 delayedStarts.add(start);
             } else {
@@ -145,7 +145,10 @@ public final class FrameService {
     /** A pinned version must include the staged copies that its job reads. Copying them is too slow for the event loop. */
     private void prepareView(Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {
         Job job = frame.jobs().getFirst();
-        if (view == null || job.pinId() == Job.NO_PIN || job.committedIds().isEmpty() || view.tagVersions().staged().isEmpty()) {
+        if (view == null
+                || job.pinId() == Job.NO_PIN
+                || job.committedIds().isEmpty()
+                || view.tagVersions().staged().isEmpty()) {
             startEvaluation(frame, slot, replica, view);
             return;
         }
@@ -169,7 +172,10 @@ public final class FrameService {
         long rangeId = view.descriptor().getRangeId();
         boolean isRetry = frame.targets().getFirst().isRetry();
         // A shared task moves on to later versions, in which a repeated job could meet the next save.
-        boolean isShareable = !frame.isBulk() && !isRetry && pinId == Job.NO_PIN && frame.jobs().getFirst().committedIds().isEmpty();
+        boolean isShareable = !frame.isBulk()
+                && !isRetry
+                && pinId == Job.NO_PIN
+                && frame.jobs().getFirst().committedIds().isEmpty();
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
             RangeTask task = new RangeTask(load, replica, slot, view, interval);

@@ -65,7 +65,8 @@ class EvaluatorBalancerTest {
                         1,
                         new long[0],
                         new long[0],
-                        List.of(), List.of(),
+                        List.of(),
+                        List.of(),
                         (long) (share * STEP.toNanos()),
                         0))
                 .toList();

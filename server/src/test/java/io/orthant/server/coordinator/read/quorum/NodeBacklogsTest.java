@@ -115,7 +115,8 @@ class NodeBacklogsTest {
                         1,
                         new long[0],
                         new long[0],
-                        List.of(), List.of(),
+                        List.of(),
+                        List.of(),
                         costNanos,
                         0));
                 backlogs.createReservation(10, now).recordCosts(nodeId, evaluations, now);

@@ -94,7 +94,17 @@ class ReadRulesTest {
 
     private boolean isFresh(long leaderTerm) {
         return ReadRules.isFresh(
-                new Evaluation(RIGHT, RIGHT.interval(), INDEX, leaderTerm, new long[0], new long[0], List.of(), List.of(), 0, 0),
+                new Evaluation(
+                        RIGHT,
+                        RIGHT.interval(),
+                        INDEX,
+                        leaderTerm,
+                        new long[0],
+                        new long[0],
+                        List.of(),
+                        List.of(),
+                        0,
+                        0),
                 evidence);
     }
 }

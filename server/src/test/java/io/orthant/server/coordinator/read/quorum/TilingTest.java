@@ -51,6 +51,7 @@ class TilingTest {
     private static Tile createTile(long firstId, long lastId) {
         IdInterval interval = new IdInterval(firstId, lastId);
         RangeDescriptor descriptor = new RangeDescriptor(interval, Configuration.ofFounder("n1"));
-        return new Tile("n1", new Evaluation(descriptor, interval, 1, 1, new long[0], new long[0], List.of(), List.of(), 0, 0));
+        return new Tile(
+                "n1", new Evaluation(descriptor, interval, 1, 1, new long[0], new long[0], List.of(), List.of(), 0, 0));
     }
 }
