@@ -173,6 +173,9 @@ paths:
               properties:
                 expression: { $ref: "#/components/schemas/Expression" }
                 format: { enum: [text, roaring64], default: text }
+                version:
+                  type: string
+                  description: From the plan of the same expression. If one of its tags was saved, replaced or dropped since, the export fails with 409.
                 end_marker:
                   type: boolean
                   default: false
@@ -194,7 +197,7 @@ paths:
       operationId: planExport
       tags: [Exports]
       summary: List the ranges of an audience and the nodes that store them
-      description: Fetch each part from one of its `urls` with `/v1/export`, the part's bounds and `allow_unknown_tags`.
+      description: Fetch each part from one of its `urls` with `/v1/export`, the part's bounds, the plan's `version` and `allow_unknown_tags`.
       x-role: export
       requestBody:
         required: true
@@ -875,8 +878,9 @@ components:
         urls: { $ref: "#/components/schemas/Names" }
     ExportPlan:
       type: object
-      required: [count, parts]
+      required: [count, version, parts]
       properties:
+        version: { type: string, description: Opaque. Pass it to `/v1/export`. }
         count: { $ref: "#/components/schemas/Size" }
         parts: { type: array, items: { $ref: "#/components/schemas/ExportPart" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
@@ -973,6 +977,7 @@ components:
         - overloaded
         - internal
         - range_unavailable
+        - tag_incomplete
         - timeout
     Problem:
       type: object

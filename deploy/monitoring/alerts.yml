@@ -18,12 +18,12 @@ groups:
           summary: "A range has no leader, so it refuses writes. Find it with `orthant ranges`, and restart its nodes."
       - alert: OrthantRequestsFailing
         expr: >-
-          sum(rate(orthant_http_requests_seconds_count{endpoint=~".* /v1/.*",outcome=~"range_unavailable|timeout|internal"}[5m]))
+          sum(rate(orthant_http_requests_seconds_count{endpoint=~".* /v1/.*",outcome=~"range_unavailable|tag_incomplete|timeout|internal"}[5m]))
           / sum(rate(orthant_http_requests_seconds_count{endpoint=~".* /v1/.*"}[5m])) > 0.01
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Over 1% of requests fail with range_unavailable, timeout or internal."
+          summary: "Over 1% of requests fail with range_unavailable, tag_incomplete, timeout or internal."
       - alert: OrthantOverloaded
         expr: >-
           sum by (instance) (rate(orthant_http_requests_seconds_count{outcome="overloaded"}[5m])) > 1

@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -12,6 +13,8 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
+from typing import IO
 
 import pytest
 
@@ -131,6 +134,29 @@ def test_pages_and_exports_users(client: Client, tmp_path: Path) -> None:
     with pytest.raises(orthant.UnknownTagError):
         client.export_users("missing", tmp_path / "failed.txt")
     assert [path.name for path in tmp_path.iterdir()] == ["users.txt"]
+
+
+def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.save_tag("saved", a)
+    with monkeypatch.context() as patch:
+        patch.setattr("orthant.client._EXPORT_WINDOW_PARTS", 1)
+        user_ids = client.iterate_users("saved")
+        assert next(user_ids) == min(A)
+        client.save_tag("saved", b)
+        with pytest.raises(orthant.TagIncompleteError, match='"saved"'):
+            list(user_ids)
+
+        pending_sources = [c]
+
+        def copy_and_save(source: IO[bytes], output: IO[bytes]) -> None:
+            shutil.copyfileobj(source, output)
+            if pending_sources:
+                client.save_tag("saved", pending_sources.pop())
+
+        patch.setattr("orthant.client.shutil", SimpleNamespace(copyfileobj=copy_and_save))
+        client.export_users("saved", tmp_path / "users.txt")
+    assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(C)
+    client.drop_tag("saved")
 
 
 def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ from urllib.parse import urlencode
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._producers import get_producer_pool
-from .errors import IgnoredColumnsWarning, UnverifiedTagsWarning
+from .errors import ConflictError, IgnoredColumnsWarning, TagIncompleteError, UnverifiedTagsWarning
 from .expression import Expression
 from .results import Breakdown, Overlap, Update, UserPage
 
@@ -32,6 +32,7 @@ _TAGS_PER_PAGE = 10_000
 _WRITE_ATTEMPT_SECONDS = 5.0
 # Parsing is the bottleneck, so a few ranges in flight suffice.
 _EXPORT_WINDOW_PARTS = 4
+_MAX_EXPORT_ATTEMPTS = 5
 # The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
 # The last bytes of a complete export. Behind an HTTP/1.0 proxy, nothing else reveals a truncation.
@@ -198,11 +199,7 @@ class Client:
         with tempfile.TemporaryDirectory(prefix=".orthant-export-", dir=target.parent) as directory:
             partial_file = Path(directory, "partial")
             partial_file.touch(0o600)
-            with partial_file.open("wb") as output:
-                for part in self._fetch_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags)):
-                    shutil.copyfileobj(part, output)
-                output.flush()
-                os.fsync(output.fileno())
+            self._write_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags), partial_file)
             partial_file.replace(target)
 
     def add_users(self, tag: str, user_ids: Iterable[SupportsIndex]) -> int:
@@ -275,6 +272,20 @@ class Client:
         for batch in _split_ids(user_ids):
             self._write("/v1/users/delete", Kind.BULK_WRITE, user_ids=batch)
 
+    def _write_parts(self, expression: str, fields: dict[str, Any], path: Path) -> None:
+        """Start again after a save, replace or drop of one of the expression's tags."""
+        for attempt_count in itertools.count(1):
+            try:
+                with path.open("wb") as output:
+                    for part in self._fetch_parts(expression, fields):
+                        shutil.copyfileobj(part, output)
+                    output.flush()
+                    os.fsync(output.fileno())
+                    return
+            except TagIncompleteError:
+                if attempt_count == _MAX_EXPORT_ATTEMPTS:
+                    raise
+
     def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
         plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
@@ -282,9 +293,14 @@ class Client:
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
             # Planning has validated the tags against the whole cluster.
             options = _encode_options(part["from_id"], part.get("to_id"), allow_unknown_tags=True)
+            options["version"] = plan["version"]
             body = _encode_body(self._timeout, expression=expression, format="text", end_marker=True, **options)
             request = Request(Kind.SCAN, "/v1/export", body, self._timeout * _TRANSFER_TIMEOUT_FACTOR, _END_MARKER)
-            return self._dispatcher.send(request, part["urls"])
+            try:
+                return self._dispatcher.send(request, part["urls"])
+            except ConflictError as error:
+                # This part will never match its plan, but a new export can succeed.
+                raise TagIncompleteError(error.detail) from error
 
         with ThreadPoolExecutor(_EXPORT_WINDOW_PARTS) as threads:
             futures = (threads.submit(fetch_part, part) for part in plan["parts"])

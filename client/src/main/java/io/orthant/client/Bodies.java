@@ -60,11 +60,19 @@ final class Bodies {
     }
 
     static byte[] encodeExport(
-            String expression, ExportFormat format, boolean hasEndMarker, QueryOptions options, Duration timeout) {
+            String expression,
+            ExportFormat format,
+            boolean hasEndMarker,
+            @Nullable String version,
+            QueryOptions options,
+            Duration timeout) {
         return encodeQuery(options, timeout, json -> {
             json.writeStringField("expression", expression);
             json.writeStringField("format", format.getWireName());
             json.writeBooleanField("end_marker", hasEndMarker);
+            if (version != null) {
+                json.writeStringField("version", version);
+            }
         });
     }
 

@@ -21,12 +21,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * An audience that is fetched range by range, in parallel and straight from the replicas. Each range contributes one
  * version, and a range whose replica fails is fetched from another. Each method fetches the audience again.
+ *
+ * <p>If one of its tags is saved, replaced or dropped meanwhile, a method starts again. One that has already passed on IDs
+ * throws {@code tag_incomplete} instead.
  */
 public final class Export {
     /** Parts travel as bitmaps of about 128 KiB, so eight in flight keep the consuming thread busy. */
@@ -38,16 +43,20 @@ public final class Export {
     /** The timeout limits a node's wait for the range. The transfer and retries after 429 get this multiple of it. */
     private static final int TRANSFER_TIMEOUT_FACTOR = 12;
 
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
     private final Dispatcher dispatcher;
     private final String expression;
     private final Duration timeout;
-    private final ExportPlan plan;
+    private final Supplier<ExportPlan> planner;
+    private volatile ExportPlan plan;
 
-    Export(Dispatcher dispatcher, String expression, Duration timeout, ExportPlan plan) {
+    Export(Dispatcher dispatcher, String expression, Duration timeout, Supplier<ExportPlan> planner) {
         this.dispatcher = dispatcher;
         this.expression = expression;
         this.timeout = timeout;
-        this.plan = plan;
+        this.planner = planner;
+        plan = planner.get();
     }
 
     /** Returns the size of the audience when the export was planned. Later updates can change the exported number. */
@@ -67,14 +76,16 @@ public final class Export {
 
     /** Passes the audience to {@code action} as one bitmap per range, in ascending order, in bounded memory. */
     public void forEachBitmap(Consumer<Roaring64NavigableMap> action) {
-        new PartIterator().forEachRemaining(action);
+        repeatIfOutdated(PartIterator::new).forEachRemaining(action);
     }
 
     /** Returns the whole audience, which takes at most about one bit per known user if IDs are dense. */
     public Roaring64NavigableMap toBitmap() {
-        Roaring64NavigableMap audience = new Roaring64NavigableMap();
-        forEachBitmap(audience::or);
-        return audience;
+        return repeatIfOutdated(() -> {
+            Roaring64NavigableMap audience = new Roaring64NavigableMap();
+            new PartIterator().forEachRemaining(audience::or);
+            return audience;
+        });
     }
 
     /**
@@ -91,7 +102,7 @@ public final class Export {
         }
         IdLineWriter writer = new IdLineWriter(output);
         long idCount = 0;
-        for (Iterator<Roaring64NavigableMap> parts = new PartIterator(); parts.hasNext(); ) {
+        for (Iterator<Roaring64NavigableMap> parts = repeatIfOutdated(PartIterator::new); parts.hasNext(); ) {
             for (LongIterator ids = parts.next().getLongIterator(); ids.hasNext(); idCount++) {
                 writer.write(ids.next());
             }
@@ -101,22 +112,55 @@ public final class Export {
         return idCount;
     }
 
-    private CompletableFuture<byte[]> fetch(ExportPlan.Part part) {
+    private <T> T repeatIfOutdated(Supplier<T> reader) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return reader.get();
+            } catch (OrthantException e) {
+                if (e.getCode() != ErrorCode.TAG_INCOMPLETE || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                plan = planner.get();
+            }
+        }
+    }
+
+    private static byte[] awaitPart(CompletableFuture<byte[]> body) {
+        try {
+            return Dispatcher.await(body);
+        } catch (OrthantException e) {
+            // This part will never match its plan, but a new export can succeed.
+            throw e.getCode() == ErrorCode.CONFLICT
+                    ? new OrthantException(ErrorCode.TAG_INCOMPLETE, e.getDetail(), e)
+                    : e;
+        }
+    }
+
+    private CompletableFuture<byte[]> fetchPart(ExportPlan.Part part, @Nullable String version) {
         // Planning has validated the tags against the whole cluster.
         QueryOptions query = new QueryOptions(part.fromId(), part.toId(), true, timeout);
         // A truncated bitmap fails to deserialize, so it needs no end marker.
-        byte[] body = Bodies.encodeExport(expression, ExportFormat.ROARING64, false, query, timeout);
+        byte[] body = Bodies.encodeExport(expression, ExportFormat.ROARING64, false, version, query, timeout);
         Request request = new Request(
                 "/v1/export", Request.JSON, body, timeout.multipliedBy(TRANSFER_TIMEOUT_FACTOR), RequestKind.SCAN);
         return dispatcher.send(request, dispatcher.getEndpoints().find(part.urls()));
     }
 
     private final class PartIterator implements Iterator<Roaring64NavigableMap> {
-        private final Iterator<ExportPlan.Part> remaining = plan.parts().iterator();
+        private final ExportPlan fetchedPlan = plan;
+        private final Iterator<ExportPlan.Part> remaining = fetchedPlan.parts().iterator();
         private final Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
 
         /** Starts small, so that hundreds of exports do not open thousands of connections at once. */
         private final AtomicInteger windowSize = new AtomicInteger(1);
+
+        /** Waits for the first part, so that an outdated plan fails before any ID is passed on. */
+        PartIterator() {
+            fillWindow();
+            if (!window.isEmpty()) {
+                awaitPart(window.element());
+            }
+        }
 
         @Override
         public boolean hasNext() {
@@ -125,12 +169,8 @@ public final class Export {
 
         @Override
         public Roaring64NavigableMap next() {
-            while (window.size() < windowSize.get() && remaining.hasNext()) {
-                long startNanos = System.nanoTime();
-                window.add(fetch(remaining.next())
-                        .whenComplete((body, failure) -> resizeWindow(System.nanoTime() - startNanos)));
-            }
-            byte[] body = Dispatcher.await(window.remove());
+            fillWindow();
+            byte[] body = awaitPart(window.remove());
             Roaring64NavigableMap part = new Roaring64NavigableMap();
             try {
                 part.deserializePortable(new DataInputStream(new ByteArrayInputStream(body)));
@@ -143,6 +183,14 @@ public final class Export {
                 throw new OrthantException(ErrorCode.INTERNAL, "the response is not a portable Roaring bitmap", e);
             }
             return part;
+        }
+
+        private void fillWindow() {
+            while (window.size() < windowSize.get() && remaining.hasNext()) {
+                long startNanos = System.nanoTime();
+                window.add(fetchPart(remaining.next(), fetchedPlan.version())
+                        .whenComplete((body, failure) -> resizeWindow(System.nanoTime() - startNanos)));
+            }
         }
 
         private void resizeWindow(long partNanos) {

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,10 +149,11 @@ public final class OrthantClient implements AutoCloseable {
 
     /** Validates an expression and prepares a parallel export of its users. */
     public Export export(String expression, QueryOptions query) {
-        ExportPlan plan = await(scan(
+        Supplier<ExportPlan> planner = () -> await(scan(
                 "/v1/export/plan", query, ExportPlan.class, json -> json.writeStringField("expression", expression)));
+        Export export = new Export(dispatcher, expression, getTimeout(query), planner);
         await(dispatcher.refreshMembers());
-        return new Export(dispatcher, expression, getTimeout(query), plan);
+        return export;
     }
 
     /**
@@ -159,7 +161,7 @@ public final class OrthantClient implements AutoCloseable {
      * faster and survives the failure of a node.
      */
     public InputStream openExportStream(String expression, ExportFormat format, QueryOptions query) {
-        byte[] body = Bodies.encodeExport(expression, format, true, query, getTimeout(query));
+        byte[] body = Bodies.encodeExport(expression, format, true, null, query, getTimeout(query));
         Endpoint endpoint = Objects.requireNonNull(dispatcher.getEndpoints().choose(List.of()));
         Request request = new Request(
                 "/v1/export", Request.JSON, body, getTimeout(query).plus(options.writeTimeout), RequestKind.SCAN);

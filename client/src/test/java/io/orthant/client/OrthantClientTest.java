@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -289,7 +290,8 @@ class OrthantClientTest {
         ExportPlan plan = new ExportPlan(
                 userIds.length,
                 List.of(new ExportPlan.Part(0, 65_536L, urls), new ExportPlan.Part(65_536, null, urls)),
-                List.of("b"));
+                List.of("b"),
+                "0");
         node.handler = (exchange, body) -> {
             if (exchange.getRequestURI().getPath().endsWith("plan")) {
                 StubNode.send(exchange, 200, Json.MAPPER.writeValueAsBytes(plan));
@@ -316,6 +318,35 @@ class OrthantClientTest {
         assertThat(export.toBitmap().toArray()).isEqualTo(userIds);
         assertThat(broken.bodies).isNotEmpty();
         assertThat(export.getUnverifiedTags()).containsExactly("b");
+    }
+
+    @Test
+    void repeatsAnOutdatedExportUnlessIdsWerePassedOn() throws IOException {
+        ExportPlan plan = new ExportPlan(
+                2,
+                List.of(new ExportPlan.Part(0, 65_536L, List.of()), new ExportPlan.Part(65_536, null, List.of())),
+                null,
+                "7-8");
+        AtomicInteger planCount = new AtomicInteger();
+        StubNode node = startNode((exchange, body) -> {
+            if (exchange.getRequestURI().getPath().endsWith("plan")) {
+                planCount.incrementAndGet();
+                StubNode.send(exchange, 200, Json.MAPPER.writeValueAsBytes(plan));
+            } else if (planCount.get() == 1 && !body.contains("to_id") && body.contains("7-8")) {
+                StubNode.send(
+                        exchange,
+                        409,
+                        "{\"code\": \"conflict\", \"detail\": \"saved\"}".getBytes(StandardCharsets.UTF_8));
+            } else {
+                ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+                Roaring64NavigableMap.bitmapOf(planCount.get()).serializePortable(new DataOutputStream(bytes));
+                StubNode.send(exchange, 200, bytes.toByteArray());
+            }
+        });
+        Export export = connect(node).export("a", QueryOptions.DEFAULT);
+
+        assertThatThrownBy(() -> export.forEach(userId -> {})).hasMessageContaining("tag_incomplete");
+        assertThat(export.toBitmap().toArray()).containsExactly(2);
     }
 
     @Test
@@ -353,7 +384,7 @@ class OrthantClientTest {
         ByteArrayOutputStream bitmap = new ByteArrayOutputStream();
         Roaring64NavigableMap.bitmapOf(1, 70_000, 1L << 40).serializePortable(new DataOutputStream(bitmap));
         byte[] plan = Json.MAPPER.writeValueAsBytes(
-                new ExportPlan(3, List.of(new ExportPlan.Part(0, null, List.of())), null));
+                new ExportPlan(3, List.of(new ExportPlan.Part(0, null, List.of())), null, "0"));
         StubNode node = startNode(null);
         OrthantClient client = connect(node);
         for (int byteCount = 0; byteCount < bitmap.size(); byteCount++) {

@@ -1,7 +1,9 @@
 package io.orthant.cli.command;
 
+import io.orthant.client.ErrorCode;
 import io.orthant.client.Export;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "export", description = "Write all matching user IDs, fetched in parallel from the replicas.")
 public final class ExportCommand implements Callable<Integer> {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
     @Parameters(paramLabel = "EXPRESSION")
     private String expression = "";
 
@@ -76,10 +80,23 @@ public final class ExportCommand implements Callable<Integer> {
         temporaryFile.toFile().deleteOnExit(); // Also after an interrupt signal.
         long idCount;
         try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-            idCount = export.writeTo(Channels.newOutputStream(channel), format);
+            idCount = writeFile(export, channel);
             channel.force(false);
         }
         Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
         return idCount;
+    }
+
+    /** Unlike a pipe, a file can start again after a save, replace or drop of one of the audience's tags. */
+    private long writeFile(Export export, FileChannel channel) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return export.writeTo(Channels.newOutputStream(channel.truncate(0)), format);
+            } catch (OrthantException e) {
+                if (e.getCode() != ErrorCode.TAG_INCOMPLETE || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
     }
 }

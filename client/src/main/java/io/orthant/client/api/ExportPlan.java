@@ -3,9 +3,16 @@ package io.orthant.client.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The size of an audience, and ascending ID intervals with the nodes that store each. */
+/**
+ * The size of an audience, and ascending ID intervals with the nodes that store each.
+ *
+ * @param version names the saves, replaces and drops that the plan includes; each part must match it
+ */
 public record ExportPlan(
-        long count, List<Part> parts, @Nullable List<String> unverifiedTags) {
+        long count,
+        List<Part> parts,
+        @Nullable List<String> unverifiedTags,
+        @Nullable String version) {
     /** A half-open interval and the HTTP URLs of its replicas, the leader first. */
     public record Part(long fromId, @Nullable Long toId, List<String> urls) {}
 }

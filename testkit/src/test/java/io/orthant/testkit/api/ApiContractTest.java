@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orthant.client.Export;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.QueryOptions;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.ByteArrayInputStream;
@@ -14,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -122,6 +126,26 @@ class ApiContractTest {
                 .expectSuccess();
         api.post("/v1/users", "{'expression': 'many', 'limit': 5000}")
                 .expectJson("{'user_ids': " + userIds + ", 'next_id': null}");
+    }
+
+    @Test
+    void exportsNoPartOfAnOutdatedPlan() {
+        OrthantClient client = cluster.getClient();
+        client.saveTag("exported", "a");
+        JsonNode version = api.post("/v1/export/plan", "{'expression': 'exported'}")
+                .getJson()
+                .get("version");
+        String part = "{'expression': 'exported', 'to_id': 65536, 'version': " + version + "}";
+        Export export = client.export("exported", QueryOptions.DEFAULT);
+        assertThat(api.post("/v1/export", part).getText()).isEqualTo("1\n2\n");
+
+        client.saveTag("exported", "ANY(age:*)");
+        api.post("/v1/export", part).expectProblem(409, "conflict", "exported");
+        api.post("/v1/export", "{'expression': 'a', 'version': 'x'}").expectProblem(400, "invalid_request", "version");
+        List<Long> userIds = new ArrayList<>();
+        export.forEach(userIds::add);
+        assertThat(userIds).containsExactly(1L, 2L, 70000L);
+        client.dropTag("exported");
     }
 
     @Test

@@ -52,7 +52,7 @@ final class StagedCommitModel {
             return target == other.target || target == other.source || source == other.target;
         }
 
-        Copy computeResult(int id, List<Copy> tags) {
+        private Copy computeResult(int id, List<Copy> tags) {
             return source == NO_SOURCE
                     ? new Copy(id, "", false)
                     : new Copy(id, tags.get(source).lineage + id, tags.get(source).hasUser);

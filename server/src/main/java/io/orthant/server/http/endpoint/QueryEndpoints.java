@@ -15,6 +15,7 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.ExportPlan;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.read.ReadVersion;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
@@ -47,7 +48,10 @@ public final class QueryEndpoints {
     }
 
     private record PlanResponse(
-            long count, List<PlanPart> parts, @Nullable List<String> unverifiedTags) {}
+            long count,
+            String version,
+            List<PlanPart> parts,
+            @Nullable List<String> unverifiedTags) {}
 
     private record PlanPart(
             long fromId,
@@ -110,7 +114,8 @@ public final class QueryEndpoints {
                         Execution.BLOCKING,
                         toHandler(this::listTags)),
                 createExport("/users", this::listUsers, EXPRESSION, LIMIT),
-                createExport("/export", this::exportUsers, EXPRESSION, Fields.EXPORT_FORMAT, END_MARKER),
+                createExport(
+                        "/export", this::exportUsers, EXPRESSION, Fields.EXPORT_FORMAT, END_MARKER, Fields.VERSION),
                 Endpoint.ofApi(
                         "/export/plan",
                         Role.EXPORT,
@@ -201,9 +206,12 @@ public final class QueryEndpoints {
         }
         ExportFormat format = request.getParameters().getOrDefault(Fields.EXPORT_FORMAT, ExportFormat.TEXT);
         boolean hasEndMarker = request.getParameters().getOrDefault(END_MARKER, false);
+        String version = request.getParameters().find(Fields.VERSION);
+        ReadOptions options =
+                getReadOptions(request).withVersion(version == null ? null : ReadVersion.parseText(version));
         String contentType = format == ExportFormat.TEXT ? "text/plain; charset=utf-8" : "application/octet-stream";
-        return request.cancelOnDisconnect(queries.openExport(
-                        request.getParameters().require(EXPRESSION), format, getReadOptions(request)))
+        return request.cancelOnDisconnect(
+                        queries.openExport(request.getParameters().require(EXPRESSION), format, options))
                 .thenApply(stream -> new Response.Streamed(
                         contentType,
                         toUnverifiedTagsHeader(stream.getUnverifiedTags()),
@@ -236,6 +244,10 @@ public final class QueryEndpoints {
                                 .filter(Objects::nonNull)
                                 .toList()))
                 .toList();
-        return new PlanResponse(plan.count(), parts, plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags());
+        return new PlanResponse(
+                plan.count(),
+                plan.version().toText(),
+                parts,
+                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags());
     }
 }
