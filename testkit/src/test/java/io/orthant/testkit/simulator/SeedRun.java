@@ -86,6 +86,11 @@ final class SeedRun {
                 statistics,
                 faults::handleAcknowledgement);
         workload.start();
+        SharedTagWorkload sharedTags =
+                new SharedTagWorkload(cluster, clients, statistics, faults::handleAcknowledgement);
+        if (random.nextBoolean()) {
+            sharedTags.start();
+        }
         tokens.start();
         // With fewer than three nodes, no range tolerates the loss of one.
         boolean isRedundant = settings.nodeCount() >= 3;
@@ -110,11 +115,14 @@ final class SeedRun {
         tracePhase("recovery");
         faults.stop();
         workload.stop();
+        sharedTags.stop();
         tokens.stop();
         cluster.waitUntilNoDefect(
-                () -> workload.hasPendingWrite() ? "a write is not acknowledged" : null, Duration.ofSeconds(90));
+                () -> workload.hasPendingWrite() || sharedTags.hasPendingWrite() ? "a write is not acknowledged" : null,
+                Duration.ofSeconds(90));
         cluster.waitUntilRecovered();
         clients.checkAllData();
+        sharedTags.checkHealthyOperations();
         cluster.waitUntilNoDefect(tokens::findStaleNode, Duration.ofSeconds(90));
         if (random.nextInt(4) == 0) {
             cluster.waitUntilNoDefect(cluster::findLeak, Duration.ofSeconds(90));

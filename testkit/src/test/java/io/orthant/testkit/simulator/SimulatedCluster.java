@@ -188,7 +188,7 @@ final class SimulatedCluster {
         return nextId == Long.MIN_VALUE ? null : "no range starts at ID " + nextId;
     }
 
-    /** Returns null if no node keeps a removed replica or more files than its replicas explain (I8). */
+    /** Returns null if no node keeps a removed replica, a staged tag or more files than its replicas explain (I8). */
     @Nullable
     String findLeak() {
         NavigableMap<Long, RangeDescriptor> descriptors = collectDescriptors();
@@ -197,6 +197,9 @@ final class SimulatedCluster {
                 long rangeId = replica.getDescriptor().getRangeId();
                 if (descriptors.get(rangeId).configuration().findMember(node.getNodeId()) == null) {
                     return "node " + node + " keeps a removed replica of range " + rangeId;
+                }
+                if (!replica.getView().tagVersions().staged().isEmpty()) {
+                    return "node " + node + " keeps a staged tag in range " + rangeId;
                 }
             }
             List<String> names = node.getMachine().getDisk().listFiles().stream()

@@ -25,6 +25,8 @@ class SimulatorTest {
         assertThat(statistics.getCount("checked queries")).isGreaterThan(20L * SEED_COUNT);
         assertThat(statistics.getCount("acknowledged writes")).isGreaterThan(20L * SEED_COUNT);
         assertThat(statistics.getCount("restore successes")).isGreaterThan(SEED_COUNT / 20);
+        assertThat(statistics.getCount("checked shared tag queries")).isGreaterThan(10L * SEED_COUNT);
+        assertThat(statistics.getCount("acknowledged shared tag operations")).isGreaterThan(5L * SEED_COUNT);
         assertThat(statistics.getCount("completed moves")).isGreaterThan(SEED_COUNT);
     }
 
