@@ -13,7 +13,7 @@ Authentication is on every count's path, and reads must not depend on the contro
 | Hashes in the system range's metadata (kept) | Each node already persists that map. A check is one hash and one lookup |
 
 The cost is that a node cut off from the controller accepts a revoked token. The alternative, refusing all tokens when the
-copy is old, would let a controller outage stop every query.
+copy is old, would let a controller outage stop every query. [token-revocation.md](token-revocation.md) narrows that cost.
 
 The first admin token must work before the cluster exists, because `init` needs it. Nodes get its hash in their security
 directory. Its revocation is stored under that hash, so a replacement token is not revoked along with it.
