@@ -208,6 +208,14 @@ def test_repeated_import_fences_the_failed_attempt(
     assert client.list_users("fenced").user_ids == [2]
 
 
+def test_creates_and_revokes_a_token(cluster: Cluster, client: Client) -> None:
+    with Client(cluster.urls, token=client.create_token("analyst", "count"), ca_file=cluster.ca_file) as analyst:
+        assert analyst.count(b) == len(B)
+        assert client.revoke_token("analyst") == []
+        with pytest.raises(orthant.UnauthenticatedError):
+            analyst.count(b)
+
+
 def test_raises_typed_errors(cluster: Cluster, client: Client, tmp_path: Path) -> None:
     with pytest.raises(orthant.InvalidExpressionError):
         client.count("a AND")

@@ -286,6 +286,20 @@ class Client:
                 if attempt_count == _MAX_EXPORT_ATTEMPTS:
                     raise
 
+    def create_token(self, name: str, *roles: Literal["count", "export", "write", "admin"]) -> str:
+        """Return a new API token, which cannot be shown again."""
+        return str(self._run_command("/v1/admin/tokens", name=name, roles=roles)["token"])
+
+    def revoke_token(self, name: str) -> list[str]:
+        """Revoke a token, and return the IDs of the nodes that have not stored the revocation yet.
+
+        Those may accept the token while they are cut off, so repeat the call until the list is empty.
+        """
+        return list(self._run_command("/v1/admin/tokens/revoke", name=name)["pending_node_ids"])
+
+    def _run_command(self, path: str, **fields: Any) -> Any:
+        return self._send(Request(Kind.COMMAND, path, _encode_body(self._write_timeout, **fields), self._write_timeout))
+
     def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
         plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
