@@ -5,7 +5,6 @@ import json
 import multiprocessing
 import os
 import random
-import shutil
 import signal
 import socket
 import subprocess
@@ -13,8 +12,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
-from types import SimpleNamespace
-from typing import IO
+from typing import Any
 
 import pytest
 
@@ -138,22 +136,19 @@ def test_pages_and_exports_users(client: Client, tmp_path: Path) -> None:
 
 def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     client.save_tag("saved", a)
+    pending_sources = [c, b]
+    send_query = client._query
+
+    def save_after_plan(*arguments: Any, **fields: Any) -> Any:
+        plan = send_query(*arguments, **fields)
+        if pending_sources:
+            client.save_tag("saved", pending_sources.pop())
+        return plan
+
     with monkeypatch.context() as patch:
-        patch.setattr("orthant.client._EXPORT_WINDOW_PARTS", 1)
-        user_ids = client.iterate_users("saved")
-        assert next(user_ids) == min(A)
-        client.save_tag("saved", b)
+        patch.setattr(client, "_query", save_after_plan)
         with pytest.raises(orthant.TagIncompleteError, match='"saved"'):
-            list(user_ids)
-
-        pending_sources = [c]
-
-        def copy_and_save(source: IO[bytes], output: IO[bytes]) -> None:
-            shutil.copyfileobj(source, output)
-            if pending_sources:
-                client.save_tag("saved", pending_sources.pop())
-
-        patch.setattr("orthant.client.shutil", SimpleNamespace(copyfileobj=copy_and_save))
+            list(client.iterate_users("saved"))
         client.export_users("saved", tmp_path / "users.txt")
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(C)
     client.drop_tag("saved")
