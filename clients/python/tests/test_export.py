@@ -23,7 +23,7 @@ def connect_through_proxy(truncation_count: int, timeout: float) -> Iterator[Cli
             self.send_response(200)
             self.end_headers()
             if self.path.endswith("/plan"):
-                self.wfile.write(b'{"count": 2, "parts": [{"from_id": 0, "to_id": null, "urls": []}]}')
+                self.wfile.write(b'{"count": 2, "version": "0", "parts": [{"from_id": 0, "to_id": null, "urls": []}]}')
             elif next(truncations, None) is not None:
                 self.wfile.write(b"1\n70")
             else:
