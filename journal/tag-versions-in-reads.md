@@ -46,6 +46,17 @@ Two clients save one tag back to back, alternating two audiences, while it is co
 On those processes, `orthant export --output` of that tag gave a whole audience in 8 runs of 8 with 0.7 s between saves. With no pause it
 failed with `tag_incomplete` in 8 of 8.
 
+Microseconds of CPU per count, on all three processes, for ten tags in 48 nearly empty ranges and 32 connections. Before is e634e00 and
+after is 5867089, run alternately on a machine with other load. The first series measured plain tags right after a short
+warm-up, so the second warms up longer and interleaves the two kinds.
+
+| Warm-up | Tags | Before | After |
+|---|---|---|---|
+| 15 s | plain | 680, 558, 590 | 654, 708, 740 |
+| 15 s | and a saved one | 552, 516, 556 | 557, 561, 583 |
+| 35 s | plain | 496, 538, 511 | 506, 568, 572 |
+| 35 s | and a saved one | 548, 518, 526 | 528, 582, 559 |
+
 ## Limits
 
 - An export by parts needs a pause between two saves of its tags. A single `/v1/export` stream does not; the clients could fall back to it.
