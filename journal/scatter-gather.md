@@ -1,0 +1,53 @@
+# One scatter-gather (designed, not built)
+
+**Status.** The product still has the coordinator of [fan-out.md](fan-out.md), [hedging.md](hedging.md) and
+[zone-loss.md](zone-loss.md). Its replacement has not run on real machines, where the old one had its collapses, so it was not merged.
+Message rates below are arithmetic, not measurements.
+
+## Problem
+
+Each symptom at scale got a mechanism of its own. `EvaluatorBalancer`, `NodeBacklogs` and `RangeRead` all choose an evaluator. Reads and
+writes detect failures separately. Roles are fixed, so their substitutes need copies of real counts to stay compiled. A count takes four
+hops even on an idle cluster.
+
+## Design
+
+The nodes form a grid. A row is a cell, and a column is one position in every cell, in one zone. A role has three candidates in a row, one
+per zone, so a retry goes through another zone. Columns take turns of 500 ms by the wall clock; skew only costs shared frames.
+
+| Request | Path |
+|---|---|
+| A count below 200 per second in the cluster, or an unshared query | entry node, its own column, the rows |
+| A count above that rate | entry node, one of a few roots, the column whose turn it is, the rows |
+| An update or an export plan | entry node, its row's node in the column whose turn it is, that column, the rows |
+
+Every round asks all healthy voters to attest. So the faster majority decides, and each node sees the rate of the whole cluster, whatever
+path the counts take. The choice of a path therefore does not feed back into its input.
+
+| Today | Replacement |
+|---|---|
+| `FailureDetector`, `PeerMonitor` | One detector with four levels. It probes only late and unhealthy nodes |
+| `EvaluatorBalancer`, `NodeBacklogs`, `EvaluationCosts` | An even spread over the voters, equal on all coordinators so that their frames share passes. A range then moves if ranges times score improves by 1.3. The score is relative latency or backlog, and decays to 1 |
+| Two hedge rules, and a token bucket per level | Late is twice the round's median plus 10 ms. A suspected node is replaced by a healthier one; a responsive one only within one budget |
+| `BurstGate`, batch slots | The pause after a batch grows with the square of the unfinished batches, from zero |
+| `CellRole`, `RelaySelector`, warm-up copies, the suggested width | The grid |
+
+Rules L and F, the tiling, and the checks of tag versions and restores do not change.
+
+## Options rejected on paper
+
+| Option | Reason |
+|---|---|
+| Roots that rotate over all nodes | Every entry node would connect to a new root at each turn. Roots rotate within one group of three |
+| A root for counts in every row, as for updates | At 1,000 counts/s on 200 nodes, a delegate would handle about 3,000 requests per second instead of 1,800 |
+| Updates through the entry node's own column | Requests would not merge. A prototype without merging took 31 cores instead of 18 |
+| A timeout instead of the stall notice | It also expires in an overload, and a cut in stages needs more hedges than the budget holds |
+| A delegate that falls back to direct reads after 250 ms | Slow first packets on a large network would open connections between all pairs. It waits until the candidates are down |
+| A batch per client | 300 analysts would end all batching. Two classes, set at admission, keep a heavy client out of the others' batches |
+
+## Open risks
+
+- With one leader per group, two thirds of the evaluations run on followers, and pay their delay and the retries of rule F.
+- A delegate starts its turn with neutral scores, and must find a failed node of its row by itself.
+- Updates take one more hop.
+- `BurstGate` and its companions had measured gains ([bursts.md](bursts.md)) that the pause may not match.
