@@ -17,6 +17,12 @@ final class DelegateHedgeRule implements HedgeRule {
 
     private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
+    /**
+     * The usual latency may stem from an outage that is over. A query can meet one failed node as its root and as its aggregator,
+     * so twice the sum of the probe's delay and its timeout must stay well below 1 s.
+     */
+    private static final long MAX_USUAL_NANOS = MILLISECONDS.toNanos(100);
+
     /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
     private static final long SUBSTITUTE_SILENCE_NANOS = MILLISECONDS.toNanos(600);
 
@@ -44,7 +50,7 @@ final class DelegateHedgeRule implements HedgeRule {
         // If most aggregators fail at once, no median comes.
         long usualNanos =
                 timing.hasMedian() ? timing.expectedNanos() : Math.max(timing.typicalNanos(), MIN_TIMEOUT_NANOS);
-        if (!batch.isInBurst() && timing.isProbeDue(usualNanos)) {
+        if (!batch.isInBurst() && timing.isProbeDue(Math.min(usualNanos, MAX_USUAL_NANOS))) {
             detector.probeLateNode(nodeId, timing.ageNanos());
         }
         // One slow probe must not repeat the whole backlog of an overloaded cell.

@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.ReadMessages;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
@@ -17,6 +18,7 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,34 @@ class DelegateHedgeRuleTest {
         List<HedgePolicy.Attempt> attempts = startRound();
 
         simulation.runFor(Duration.ofMillis(90));
+
+        assertThat(attempts).noneMatch(HedgePolicy.Attempt::isAwaited);
+    }
+
+    @Test
+    void replacesADelegateInTimeAfterAnOutageHasRaisedTheTypicalLatency() {
+        SimulatedProcess slow = simulation.addMachine("slow").startProcess();
+        slow.getTransport()
+                .register(
+                        Message.Call.class,
+                        (sender, call) -> slow.getEnvironment()
+                                .loop()
+                                .schedule(
+                                        Duration.ofSeconds(1).toNanos(),
+                                        () -> slow.getTransport()
+                                                .send(
+                                                        sender,
+                                                        Transport.Lane.INTERACTIVE,
+                                                        new Message.Reply(
+                                                                call.callId(),
+                                                                new Response.DelegateResult(List.of(), 1)))));
+        startRound(List.of("slow"));
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(Duration.ofNanos(policy.getTypicalNanos())).isGreaterThan(Duration.ofMillis(900));
+        DELEGATE_NODE_IDS.forEach(simulation.getNetwork()::isolateNode);
+        List<HedgePolicy.Attempt> attempts = startRound();
+
+        simulation.runFor(Duration.ofMillis(400));
 
         assertThat(attempts).noneMatch(HedgePolicy.Attempt::isAwaited);
     }
@@ -98,6 +128,10 @@ class DelegateHedgeRuleTest {
     }
 
     private List<HedgePolicy.Attempt> startRound() {
+        return startRound(DELEGATE_NODE_IDS);
+    }
+
+    private List<HedgePolicy.Attempt> startRound(List<String> nodeIds) {
         Job job = new Job(Job.Kind.COUNT, List.of("a"), 0, Job.NO_PIN);
         Scope scope = Scope.of(IdInterval.ALL);
         HedgePolicy.Attempts attempts = policy.createAttempts(
@@ -107,7 +141,7 @@ class DelegateHedgeRuleTest {
             return true;
         });
         Request request = new Request.Delegate(List.of(job), scope, Request.DelegateRole.AGGREGATOR, 1);
-        return DELEGATE_NODE_IDS.stream()
+        return nodeIds.stream()
                 .map(nodeId -> attempts.sendRequest(nodeId, request, true, _ -> {}))
                 .toList();
     }
