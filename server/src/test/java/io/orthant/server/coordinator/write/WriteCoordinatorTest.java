@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,6 +162,26 @@ class WriteCoordinatorTest {
 
         assertThat(awaitFailure(addUsers(first, 1, TARGET_ID)).getCode()).isEqualTo(ErrorCode.CONFLICT);
         assertThat(cluster.addCounts).isEqualTo(Map.of(1L, 1, 2L, 1, TARGET_ID, 1));
+    }
+
+    @Test
+    void nodeThatIsFullOfItsOwnRequestsStillRelays() {
+        startCluster(1, true);
+        cluster.getRange(0).isBusy = true;
+        entry = cluster.coordinators.get("n3");
+        int requestCount = 0;
+        while (!addUsers(new WriteOptions("p" + requestCount, 1, DEFAULT.timeout()), 1)
+                .isDone()) {
+            requestCount++;
+        }
+        entry = cluster.coordinators.get("n8");
+        // The relayed part is larger than the remainder of the budget of n3.
+        long[] userIds =
+                LongStream.range(0, 16_384).map(index -> TARGET_ID + 64 * index).toArray();
+
+        simulation.awaitResult(addUsers(DEFAULT, userIds));
+
+        assertThat(getElapsedMillis()).isLessThan(50);
     }
 
     @Test
