@@ -178,10 +178,21 @@ class WriteCoordinatorTest {
         // The relayed part is larger than the remainder of the budget of n3.
         long[] userIds =
                 LongStream.range(0, 16_384).map(index -> TARGET_ID + 64 * index).toArray();
+        List<WriteResult> relayResults = new ArrayList<>();
+        simulation.getNetwork().setObserver((_, _, _, message, _) -> {
+            if (message instanceof WriteMessages.WriteReplies frame
+                    && frame.replies().getFirst() instanceof WriteMessages.RelayReply reply
+                    && reply.result().failures().stream()
+                            .noneMatch(failure -> failure.interval().contains(1))) {
+                relayResults.add(reply.result());
+            }
+        });
 
         simulation.awaitResult(addUsers(DEFAULT, userIds));
 
-        assertThat(getElapsedMillis()).isLessThan(50);
+        assertThat(relayResults)
+                .isNotEmpty()
+                .allMatch(result -> result.failures().isEmpty());
     }
 
     @Test
