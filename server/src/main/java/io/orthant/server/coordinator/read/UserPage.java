@@ -55,8 +55,7 @@ final class UserPage {
                 .flatMapToLong(block -> Arrays.stream(block.toArray()))
                 .toArray();
         return ids.length > limit
-                ? new UsersResponse(
-                        Arrays.copyOf(ids, limit), ids[limit], answer.findUnverifiedTags(), answer.findUnknownTags())
-                : new UsersResponse(ids, null, answer.findUnverifiedTags(), answer.findUnknownTags());
+                ? new UsersResponse(Arrays.copyOf(ids, limit), ids[limit], answer.findUnverifiedTags())
+                : new UsersResponse(ids, null, answer.findUnverifiedTags());
     }
 }
