@@ -22,10 +22,9 @@ from .errors import (
     TransportError,
     UnauthenticatedError,
     UnknownTagError,
-    UnknownTagsWarning,
     UnverifiedTagsWarning,
 )
-from .expression import ALL, Expression, Prefix, TagRange, any_of, at_least, prefix, sample, tag, tag_range
+from .expression import ALL, Expression, Prefix, any_of, at_least, prefix, tag
 from .results import Breakdown, Overlap, Update, UserPage
 
 __all__ = [
@@ -47,18 +46,14 @@ __all__ = [
     "RangeUnavailableError",
     "RequestTimeoutError",
     "TagIncompleteError",
-    "TagRange",
     "TransportError",
     "UnauthenticatedError",
     "UnknownTagError",
-    "UnknownTagsWarning",
     "UnverifiedTagsWarning",
     "Update",
     "UserPage",
     "any_of",
     "at_least",
     "prefix",
-    "sample",
     "tag",
-    "tag_range",
 ]

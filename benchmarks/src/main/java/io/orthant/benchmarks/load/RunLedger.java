@@ -1,7 +1,6 @@
 package io.orthant.benchmarks.load;
 
 import io.orthant.benchmarks.workload.Dataset;
-import io.orthant.benchmarks.workload.IdKind;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Update;
 import java.util.List;
@@ -33,13 +32,12 @@ final class RunLedger {
                 Long.parseLong(fields[0]),
                 Long.parseLong(fields[1]),
                 Integer.parseInt(fields[2]),
-                Double.parseDouble(fields[3]),
-                IdKind.valueOf(fields[4]));
+                Double.parseDouble(fields[3]));
     }
 
     void recordDataset(Dataset dataset) {
         createTag(DATASET_PREFIX + dataset.seed() + "/" + dataset.userCount() + "/" + dataset.tagCount() + "/"
-                + dataset.densityFactor() + "/" + dataset.idKind());
+                + dataset.densityFactor());
     }
 
     /** Returns the index below which update requests may have been sent. */

@@ -25,9 +25,6 @@ final class ValkeyEngine implements Engine {
     /** The fastest bucket size for this engine. */
     private static final int BUCKET_BITS = 20;
 
-    /** With more than 16 sources, BITOP is several times slower. */
-    private static final int MAX_KEYS_PER_CALL = 10;
-
     private static final int TIMEOUT_MILLIS = 60_000;
 
     private final Process process;
@@ -118,14 +115,7 @@ final class ValkeyEngine implements Engine {
         if (keys.length == 1) {
             return keys[0];
         }
-        for (int from = 0; from < keys.length; from += MAX_KEYS_PER_CALL) {
-            List<String> sources =
-                    new ArrayList<>(List.of(keys).subList(from, Math.min(keys.length, from + MAX_KEYS_PER_CALL)));
-            if (from > 0) {
-                sources.add(target);
-            }
-            pipeline.bitop(BitOP.OR, target, sources.toArray(String[]::new));
-        }
+        pipeline.bitop(BitOP.OR, target, keys);
         return target;
     }
 

@@ -5,7 +5,6 @@ public record NodeUsage(
         String nodeId,
         double cpuCores,
         double heapMegabytes,
-        double residentMegabytes,
         double sentMegabytesPerSecond,
         double receivedMegabytesPerSecond,
         double gcPauseMillis) {}

@@ -1,10 +1,7 @@
 package io.orthant.bitmap.ids;
 
 import io.orthant.bitmap.IdInterval;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +12,6 @@ import org.jspecify.annotations.Nullable;
  * varints, then little-endian 16-bit values (up to {@link #MAX_ARRAY_CARDINALITY}), a bitset, or nothing for a full
  * chunk. Equal sets have equal bytes. Blocks are self-contained, so cutting a set at a chunk bound is a byte copy. The
  * message, batch or file that contains a set carries the format version.
- *
- * <p>A set may hold {@link StringId}s instead of integers. Its numbers are then their positions, which repeat if two strings
- * collide. Such a block has {@link #CHUNK_SIZE} added to its cardinality, and its values are followed by each string's length
- * minus one and its bytes.
  */
 public final class IdSet {
     public static final IdSet EMPTY = new IdSet(new byte[0], 0);
@@ -48,13 +41,6 @@ public final class IdSet {
         for (long userId : sorted) {
             builder.add(userId);
         }
-        return builder.build();
-    }
-
-    /** Returns the set of {@code userIds}, which may be unsorted and contain duplicates. */
-    public static IdSet ofStrings(Collection<StringId> userIds) {
-        Builder builder = new Builder();
-        userIds.stream().sorted().forEachOrdered(builder::add);
         return builder.build();
     }
 
@@ -102,15 +88,6 @@ public final class IdSet {
         return userIds;
     }
 
-    /** Returns the members of a set of string IDs, in ascending order. */
-    public List<StringId> listStrings() {
-        List<StringId> strings = new ArrayList<>();
-        for (Cursor cursor = openCursor(); cursor.next(); ) {
-            strings.addAll(cursor.readStrings());
-        }
-        return strings;
-    }
-
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof IdSet set && Arrays.equals(bytes, set.bytes);
@@ -135,16 +112,8 @@ public final class IdSet {
         private int payloadOffset;
         private long chunkIndex;
         private int cardinality;
-        private boolean hasStrings;
 
         Cursor() {}
-
-        /** Returns an independent cursor at the current chunk. */
-        public Cursor copy() {
-            Cursor copy = new Cursor().reset(bytes, blockOffset, end);
-            copy.next();
-            return copy;
-        }
 
         Cursor reset(byte[] bytes, int offset, int end) {
             this.bytes = bytes;
@@ -162,45 +131,8 @@ public final class IdSet {
             chunkIndex = readVarint();
             cardinality = (int) readVarint() + 1;
             payloadOffset = position;
-            hasStrings = cardinality > CHUNK_SIZE;
-            if (hasStrings) {
-                skipStrings();
-            } else {
-                position += isArray() ? cardinality * Character.BYTES : isFull() ? 0 : BITSET_BYTES;
-            }
+            position += isArray() ? cardinality * Character.BYTES : isFull() ? 0 : BITSET_BYTES;
             return true;
-        }
-
-        private void skipStrings() {
-            cardinality -= CHUNK_SIZE;
-            position += cardinality * Character.BYTES;
-            for (int index = 0; index < cardinality; index++) {
-                position = findStringEnd(position);
-            }
-        }
-
-        private int findStringEnd(int lengthOffset) {
-            return lengthOffset + 2 + Byte.toUnsignedInt(bytes[lengthOffset]);
-        }
-
-        public boolean hasStrings() {
-            return hasStrings;
-        }
-
-        /** Returns the string IDs of this chunk in ascending order; none if it holds integers. */
-        public List<StringId> readStrings() {
-            if (!hasStrings) {
-                return List.of();
-            }
-            StringId[] strings = new StringId[cardinality];
-            int offset = payloadOffset + cardinality * Character.BYTES;
-            for (int index = 0; index < cardinality; index++) {
-                int stringEnd = findStringEnd(offset);
-                strings[index] =
-                        new StringId(getBaseId() + getValue(index), Arrays.copyOfRange(bytes, offset + 1, stringEnd));
-                offset = stringEnd;
-            }
-            return List.of(strings);
         }
 
         public long getChunkIndex() {
@@ -218,11 +150,11 @@ public final class IdSet {
 
         /** Returns whether {@link #getValue} applies to this chunk; otherwise {@link #getWord} does. */
         public boolean isArray() {
-            return cardinality <= MAX_ARRAY_CARDINALITY || hasStrings;
+            return cardinality <= MAX_ARRAY_CARDINALITY;
         }
 
         public boolean isFull() {
-            return cardinality == CHUNK_SIZE && !hasStrings;
+            return cardinality == CHUNK_SIZE;
         }
 
         public char getValue(int index) {
@@ -286,16 +218,6 @@ public final class IdSet {
             }
         }
 
-        /** Returns the array that holds the chunk, not a copy. */
-        public byte[] getBytes() {
-            return bytes;
-        }
-
-        /** Returns the offset of the chunk's values or words in {@link #getBytes}. */
-        public int getPayloadOffset() {
-            return payloadOffset;
-        }
-
         int getBlockOffset() {
             return blockOffset;
         }
@@ -351,11 +273,6 @@ public final class IdSet {
 
         private int pendingCount;
 
-        /** The encoded strings of the pending values, if they are positions. */
-        private final ByteSink pendingStrings = new ByteSink(0);
-
-        private @Nullable StringId lastString;
-
         public Builder() {
             this(64);
         }
@@ -374,45 +291,11 @@ public final class IdSet {
                 return this;
             } else if (value < pendingValues[pendingCount - 1]) {
                 throw new IllegalArgumentException("userId " + userId + " is below an earlier ID");
+            } else if (pendingCount == pendingValues.length) {
+                pendingValues = Arrays.copyOf(pendingValues, pendingCount * 2);
             }
-            appendValue(value);
+            pendingValues[pendingCount++] = value;
             return this;
-        }
-
-        /** Like {@link #add(long)}. A set must not mix integers and strings. */
-        public Builder add(StringId userId) {
-            long chunkIndex = userId.getPosition() >>> IdInterval.CHUNK_BITS;
-            if (chunkIndex != lastChunkIndex || lastString == null) {
-                beginChunk(chunkIndex);
-            } else if (userId.equals(lastString)) {
-                return this;
-            } else if (userId.compareTo(lastString) < 0) {
-                throw new IllegalArgumentException("userId '" + userId + "' is below an earlier ID");
-            }
-            lastString = userId;
-            appendValue((char) userId.getPosition());
-            pendingStrings.writeByte(userId.getUtf8().length - 1);
-            pendingStrings.writeBytes(userId.getUtf8(), 0, userId.getUtf8().length);
-            return this;
-        }
-
-        /**
-         * Adds the first {@code count} IDs of the current chunk of {@code cursor}, and any further strings at the position of the
-         * last one. Returns the number of added IDs.
-         */
-        public int addFirstIds(Cursor cursor, int count) {
-            char[] values = new char[cursor.cardinality];
-            cursor.copyValues(values);
-            int addedCount = count;
-            while (addedCount > 0 && addedCount < values.length && values[addedCount] == values[addedCount - 1]) {
-                addedCount++;
-            }
-            if (cursor.hasStrings) {
-                cursor.readStrings().subList(0, addedCount).forEach(this::add);
-            } else {
-                addChunk(cursor.chunkIndex, values, addedCount);
-            }
-            return addedCount;
         }
 
         /** Adds the bits of the 1,024 {@code words}, which may all be zero. */
@@ -431,20 +314,14 @@ public final class IdSet {
 
         /** Adds the current chunk of {@code cursor}. */
         public Builder addChunk(Cursor cursor) {
-            return addChunk(cursor.chunkIndex, cursor);
-        }
-
-        /** Adds the values of the current chunk of {@code cursor} as the chunk {@code chunkIndex}. */
-        public Builder addChunk(long chunkIndex, Cursor cursor) {
-            beginChunk(chunkIndex);
-            IdBlockEncoder.writeHeader(sink, chunkIndex, cursor.cardinality + (cursor.hasStrings ? CHUNK_SIZE : 0));
-            sink.writeBytes(cursor.bytes, cursor.payloadOffset, cursor.position - cursor.payloadOffset);
+            beginChunk(cursor.chunkIndex);
+            sink.writeBytes(cursor.bytes, cursor.blockOffset, cursor.position - cursor.blockOffset);
             cardinality += cursor.cardinality;
             return this;
         }
 
         /** Adds a chunk whose validated array or bitset is at the start of {@code payload}. */
-        public void addEncodedChunk(long chunkIndex, int count, byte[] payload) {
+        void addEncodedChunk(long chunkIndex, int count, byte[] payload) {
             beginChunk(chunkIndex);
             IdBlockEncoder.writePayload(sink, chunkIndex, count, payload);
             cardinality += count;
@@ -456,7 +333,7 @@ public final class IdSet {
 
         /** Returns the encoded size so far, to within a block header. */
         public int getByteCount() {
-            return sink.getSize() + Math.min(pendingCount * Character.BYTES, BITSET_BYTES) + pendingStrings.getSize();
+            return sink.getSize() + Math.min(pendingCount * Character.BYTES, BITSET_BYTES);
         }
 
         public IdSet build() {
@@ -468,31 +345,15 @@ public final class IdSet {
         ByteSink finishBlocks() {
             int count = pendingCount;
             pendingCount = 0;
-            cardinality += count;
-            if (lastString == null) {
-                IdBlockEncoder.writeValues(sink, lastChunkIndex, pendingValues, count);
-            } else {
-                IdBlockEncoder.writeStrings(sink, lastChunkIndex, pendingValues, count, pendingStrings);
-                pendingStrings.clear();
-                lastString = null;
-            }
+            cardinality += IdBlockEncoder.writeValues(sink, lastChunkIndex, pendingValues, count);
             return sink;
         }
 
         void reset() {
             sink.clear();
-            pendingStrings.clear();
-            lastString = null;
             cardinality = 0;
             pendingCount = 0;
             lastChunkIndex = -1;
-        }
-
-        private void appendValue(char value) {
-            if (pendingCount == pendingValues.length) {
-                pendingValues = Arrays.copyOf(pendingValues, pendingCount * 2);
-            }
-            pendingValues[pendingCount++] = value;
         }
 
         private void beginChunk(long chunkIndex) {

@@ -1,6 +1,5 @@
 package io.orthant.cli.cluster;
 
-import io.orthant.client.api.IdType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param serverArguments further arguments of {@code orthant server} by node index; they may include {@code --seeds}
  * @param jvmOptions further options of every node's JVM
  * @param environment further environment variables of every node
- * @param idType null accepts that of an existing cluster, and gives a new one integer IDs
  */
 public record LocalClusterOptions(
         int nodeCount,
@@ -25,8 +23,7 @@ public record LocalClusterOptions(
         boolean isDetached,
         IntFunction<List<String>> serverArguments,
         List<String> jvmOptions,
-        Map<String, String> environment,
-        @Nullable IdType idType) {
+        Map<String, String> environment) {
     public static final int DEFAULT_BASE_PORT = 7700;
 
     public LocalClusterOptions {
@@ -51,7 +48,7 @@ public record LocalClusterOptions(
             boolean isDetached,
             IntFunction<List<String>> serverArguments,
             List<String> jvmOptions) {
-        this(nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, Map.of(), null);
+        this(nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, Map.of());
     }
 
     /** Returns options for nodes on free ports that end with this process. */
@@ -62,26 +59,21 @@ public record LocalClusterOptions(
 
     public LocalClusterOptions withHeap(String newHeap) {
         return new LocalClusterOptions(
-                nodeCount, basePort, newHeap, isSecure, isDetached, serverArguments, jvmOptions, environment, idType);
+                nodeCount, basePort, newHeap, isSecure, isDetached, serverArguments, jvmOptions, environment);
     }
 
     public LocalClusterOptions withEnvironment(Map<String, String> variables) {
         return new LocalClusterOptions(
-                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, variables, idType);
-    }
-
-    public LocalClusterOptions withIdType(@Nullable IdType newIdType) {
-        return new LocalClusterOptions(
-                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, environment, newIdType);
+                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, variables);
     }
 
     public LocalClusterOptions withSecurity() {
         return new LocalClusterOptions(
-                nodeCount, basePort, heap, true, isDetached, serverArguments, jvmOptions, environment, idType);
+                nodeCount, basePort, heap, true, isDetached, serverArguments, jvmOptions, environment);
     }
 
     public LocalClusterOptions withServerArguments(IntFunction<List<String>> arguments) {
         return new LocalClusterOptions(
-                nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions, environment, idType);
+                nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions, environment);
     }
 }

@@ -1,7 +1,7 @@
 package io.orthant.cli.command;
 
 import io.orthant.client.OrthantClient;
-import io.orthant.client.api.StringUsersResponse;
+import io.orthant.client.api.UsersResponse;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.concurrent.Callable;
@@ -27,11 +27,11 @@ public final class UsersCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
-            StringUsersResponse page = client.listStringUsers(expression, limit, query.toOptions());
-            QueryArguments.reportEmptyTags(page.unverifiedTags(), page.unknownTags());
+            UsersResponse page = client.listUsers(expression, limit, query.toOptions());
+            QueryArguments.reportUnverifiedTags(page.unverifiedTags());
             Writer output = Terminal.openWriter();
-            for (String userId : page.userIds()) {
-                output.append(userId).append('\n');
+            for (long userId : page.userIds()) {
+                output.append(Long.toString(userId)).append('\n');
             }
             output.flush();
             if (page.nextId() != null) {

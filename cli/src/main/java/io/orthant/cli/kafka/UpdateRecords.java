@@ -6,11 +6,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.Update;
-import io.orthant.server.ingest.IdScheme;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the value of a record. It checks all that the server would, so that one record cannot fail a whole request. */
@@ -23,7 +20,7 @@ final class UpdateRecords {
     private UpdateRecords() {}
 
     /** @throws IllegalArgumentException with the cause if {@code value} is not a valid update */
-    static Update decodeUpdate(byte @Nullable [] value, IdScheme scheme) {
+    static Update decodeUpdate(byte @Nullable [] value) {
         if (value == null) {
             throw new IllegalArgumentException("the value is null");
         }
@@ -32,7 +29,6 @@ final class UpdateRecords {
             Update.Op op = null;
             String tag = null;
             long[] userIds = null;
-            List<String> stringIds = List.of();
             for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
                 JsonToken token = json.nextToken();
                 switch (field) {
@@ -46,14 +42,8 @@ final class UpdateRecords {
                     }
                     case "user_id", "user_ids" -> {
                         check(userIds == null, "user_id or user_ids occurs twice");
-                        if (scheme.hasStrings()) {
-                            userIds = new long[0];
-                            stringIds = decodeStringIds(json, scheme);
-                        } else {
-                            userIds = token == JsonToken.START_ARRAY
-                                    ? decodeUserIds(json)
-                                    : new long[] {decodeUserId(json)};
-                        }
+                        userIds =
+                                token == JsonToken.START_ARRAY ? decodeUserIds(json) : new long[] {decodeUserId(json)};
                     }
                     default -> json.skipChildren();
                 }
@@ -63,7 +53,7 @@ final class UpdateRecords {
                 throw new IllegalArgumentException(
                         (op == null ? "op" : tag == null ? "tag" : "user_ids") + " is missing");
             }
-            return new Update(op, tag, userIds, stringIds);
+            return new Update(op, tag, userIds);
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "invalid JSON: "
@@ -85,29 +75,13 @@ final class UpdateRecords {
         long[] userIds = new long[1];
         int count = 0;
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            checkIdCount(count + 1);
+            check(count < MAX_USER_ID_COUNT, "user_ids has more than " + MAX_USER_ID_COUNT + " elements");
             if (count == userIds.length) {
                 userIds = Arrays.copyOf(userIds, count * 2);
             }
             userIds[count++] = decodeUserId(json);
         }
         return count == userIds.length ? userIds : Arrays.copyOf(userIds, count);
-    }
-
-    private static List<String> decodeStringIds(JsonParser json, IdScheme scheme) throws IOException {
-        if (!json.hasToken(JsonToken.START_ARRAY)) {
-            return List.of(scheme.readStringId(json).toString());
-        }
-        List<String> userIds = new ArrayList<>();
-        while (json.nextToken() != JsonToken.END_ARRAY) {
-            userIds.add(scheme.readStringId(json).toString());
-            checkIdCount(userIds.size());
-        }
-        return userIds;
-    }
-
-    private static void checkIdCount(int count) {
-        check(count <= MAX_USER_ID_COUNT, "user_ids has more than " + MAX_USER_ID_COUNT + " elements");
     }
 
     private static long decodeUserId(JsonParser json) throws IOException {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportOptions(
         ImportFormat format,
-        IdScheme idScheme,
         @Nullable String tag,
         boolean replaces,
         boolean allowsEmpty,

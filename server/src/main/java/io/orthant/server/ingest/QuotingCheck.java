@@ -1,6 +1,5 @@
 package io.orthant.server.ingest;
 
-import io.orthant.client.api.IdType;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +82,7 @@ final class QuotingCheck {
             boolean isTooShort = fieldCount <= lastUsedColumn && index + 1 < lines.size();
             boolean hasInvalidUserId = userIdIndex >= 0
                     && userIdIndex < values.length
-                    && (layout.idType() == IdType.STRING
-                            ? values[userIdIndex].isBlank()
-                            : !USER_ID.matcher(values[userIdIndex]).matches());
+                    && !USER_ID.matcher(values[userIdIndex]).matches();
             if (isTooShort
                     || hasInvalidUserId
                     || fieldCount > layout.columnNames().size()) {

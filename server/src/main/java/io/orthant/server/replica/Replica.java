@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
@@ -61,13 +62,6 @@ final class Replica implements LocalReplica {
             @Override
             public void onIdle() {
                 scheduleFlush();
-            }
-
-            @Override
-            public void onDamaged(String reason) {
-                if (!isClosed) {
-                    host.discardReplica(Replica.this, reason);
-                }
             }
         });
         announcedView = applier.getView();
@@ -193,11 +187,6 @@ final class Replica implements LocalReplica {
     }
 
     @Override
-    public @Nullable ViewLease leaseView(long leaderTerm) {
-        return applier.leaseView(leaderTerm);
-    }
-
-    @Override
     public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
         raft.recordRead();
         // A leader acknowledges only what it has applied, so its reads need not wait for a bulk entry in progress.
@@ -286,8 +275,8 @@ final class Replica implements LocalReplica {
         scheduleFlush();
     }
 
-    void tick(boolean avoidsLeadership) {
-        raft.setCanCampaign(!avoidsLeadership);
+    void tick(boolean isDiskStalled) {
+        raft.setCanCampaign(!isDiskStalled);
         if (persistence.isDurable() && !isWaitingForWitness()) {
             raft.tick();
         }
@@ -295,7 +284,7 @@ final class Replica implements LocalReplica {
         if (current != null) {
             current.proposer().proposeClockAdvanceIfDue();
         }
-        if (avoidsLeadership) {
+        if (isDiskStalled) {
             getDescriptor().configuration().members().forEach(member -> transferLeadership(member.nodeId()));
         }
         scheduleFlush();
@@ -350,10 +339,10 @@ final class Replica implements LocalReplica {
         return largestBytes > Applier.SMALL_ENTRY_BYTES ? totalBytes : Math.min(totalBytes, Applier.SMALL_ENTRY_BYTES);
     }
 
-    /** Dense IDs take less than the estimated growth, in files as in their entries. */
+    /** A delta of sparse IDs is ten times the size of its file, which would split the range for good; its entries are not. */
     private long estimateStoredBytes() {
         long entryBytes = raft.getLog().getBytesBetween(persistence.getImageIndex(), getAppliedIndex());
-        return applier.getFileBytes() + Math.min(applier.getGrowthBytes(), entryBytes);
+        return applier.getFileBytes() + Math.min(applier.getDeltaBytes(), entryBytes);
     }
 
     private boolean hasAppliedOwnTerm() {
@@ -383,16 +372,7 @@ final class Replica implements LocalReplica {
     }
 
     private void handleResult(long index, RangeState.Result result) {
-        if (result instanceof RangeState.Result.DigestDue digest) {
-            if (!isClosed && index > openedIndex) {
-                host.compareDigests(this, index, digest);
-            }
-            digest.version().release();
-        }
         if (isClosed) {
-            if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
-                rightHalf.getStore().close();
-            }
             return;
         }
         // The index of a proposal may hold another leader's entry once this replica has lost its leadership.
@@ -403,6 +383,8 @@ final class Replica implements LocalReplica {
         if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
             evaluationNanos.reset();
             host.createRightHalf(this, index, rightHalf);
+        } else if (result instanceof RangeState.Result.DigestDue(LongSupplier digest) && index > openedIndex) {
+            host.compareDigests(this, index, digest);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.segment.SegmentFile;
-import io.orthant.bitmap.segment.SegmentSource;
+import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.LogWrite;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.LogRecords.ReplicaDeletion;
@@ -20,7 +19,6 @@ final class ReplicaPersistence {
     private final long rangeId;
     private final RaftNode raft;
     private final Runnable onWriteDurable;
-    private final CompactionPolicy compactionPolicy;
     private final List<Runnable> deferredTasks = new ArrayList<>();
     /** Right halves that exist on disk only as this replica's image plus its split entries. */
     private final List<ReplicaPersistence> rightHalves = new ArrayList<>();
@@ -35,8 +33,7 @@ final class ReplicaPersistence {
         this.rangeId = rangeId;
         this.raft = raft;
         this.onWriteDurable = onWriteDurable;
-        files = SegmentSource.listFiles(state.getStore());
-        compactionPolicy = new CompactionPolicy(files, raft.getLog().getLastIndex());
+        files = state.getStore().getFiles();
         store.getSegmentFiles().retainFiles(files);
     }
 
@@ -60,10 +57,6 @@ final class ReplicaPersistence {
 
     List<SegmentFile> getFiles() {
         return files;
-    }
-
-    CompactionPolicy getCompactionPolicy() {
-        return compactionPolicy;
     }
 
     void deferUntilDurable(Runnable task) {
@@ -95,7 +88,6 @@ final class ReplicaPersistence {
         List<SegmentFile> oldFiles = files;
         store.getSegmentFiles().retainFiles(newFiles);
         files = newFiles;
-        newFiles.forEach(compactionPolicy::recordFile);
         image = newImage;
         imageFileNumber = store.getLogFileNumber();
         store.appendRecord(

@@ -45,7 +45,8 @@ final class WorkerLoad {
     }
 
     /** Any thread may call it; a race loses a sample. */
-    void recordPass(long nanos, int planCount) {
+    void recordTask(long nanos, int planCount) {
+        addBusyTime(nanos);
         long previousNanos = nanosPerPlan;
         nanosPerPlan =
                 Math.max(1, (previousNanos * PLAN_SAMPLE_COUNT + nanos) / (PLAN_SAMPLE_COUNT + Math.max(1, planCount)));

@@ -1,2 +1,0 @@
-/** Compares the cost of storage and evaluation on dense, Snowflake, hashed and string IDs. */
-package io.orthant.benchmarks.ids;
