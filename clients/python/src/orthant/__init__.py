@@ -22,6 +22,7 @@ from .errors import (
     TransportError,
     UnauthenticatedError,
     UnknownTagError,
+    UnknownTagsWarning,
     UnverifiedTagsWarning,
 )
 from .expression import ALL, Expression, Prefix, any_of, at_least, prefix, tag
@@ -49,6 +50,7 @@ __all__ = [
     "TransportError",
     "UnauthenticatedError",
     "UnknownTagError",
+    "UnknownTagsWarning",
     "UnverifiedTagsWarning",
     "Update",
     "UserPage",

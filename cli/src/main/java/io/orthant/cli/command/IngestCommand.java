@@ -53,8 +53,7 @@ public final class IngestCommand {
 
         @Option(
                 names = "--allow-expired-start",
-                description =
-                        "Let a group without offsets start although the first records are deleted or over a day old.")
+                description = "Let a group without offsets start although Kafka has deleted the first records.")
         private boolean allowsExpiredStart;
 
         @Option(

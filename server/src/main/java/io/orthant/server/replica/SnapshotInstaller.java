@@ -23,8 +23,7 @@ final class SnapshotInstaller {
         RangeDescriptor descriptor = image.descriptor();
         host.removeIfObsolete(descriptor);
         Replica replica = host.findReplica(descriptor.getRangeId());
-        if (host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())
-                || host.getStore().isPreserved(descriptor.getRangeId())) {
+        if (host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
             return false;
         }
         if (replica == null) {

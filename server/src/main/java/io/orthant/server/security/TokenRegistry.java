@@ -115,13 +115,13 @@ public final class TokenRegistry {
         }
         Instant createdAt = Instant.ofEpochMilli(loop.getWallClockMillis()).truncatedTo(ChronoUnit.SECONDS);
         Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt.toString());
-        String hash = hashToken(token);
+        StoredToken created = new StoredToken(hashToken(token), principal, null);
         long startNanos = loop.getNanoTime();
-        return admin.updateMetadata(key, () -> encodeCreation(key, hash, principal), timeout)
+        return admin.updateMetadata(key, () -> encodeCreation(key, created), timeout)
                 .thenCompose(_ -> {
                     TokenTable table = getTable();
                     StoredToken stored = table.findToken(key);
-                    if (stored == null || !stored.sha256().equals(hash)) {
+                    if (stored == null || !stored.sha256().equals(created.sha256())) {
                         throw createNameConflict(name);
                     }
                     table.listExpiredKeys().forEach(expiredKey -> deleteIfExpired(expiredKey, timeout));
@@ -139,15 +139,15 @@ public final class TokenRegistry {
                 .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, timeout));
     }
 
-    private String encodeCreation(String key, String hash, Principal principal) {
+    private String encodeCreation(String key, StoredToken created) {
         StoredToken current = getTable().findToken(key);
         if (current != null && current.revocationSequence() == null) {
-            throw createNameConflict(principal.name());
+            throw createNameConflict(created.principal().name());
         }
         if (getTable().getPrincipalsByHash().size() >= MAX_TOKEN_COUNT) {
             throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_TOKEN_COUNT + " tokens");
         }
-        return new StoredToken(hash, principal, null, getTable().listRecentRevocations(key)).encodeValue();
+        return created.encodeValue();
     }
 
     private @Nullable String encodeRevocation(String key, String name) {
@@ -160,8 +160,7 @@ public final class TokenRegistry {
                 : new StoredToken(
                                 current.sha256(),
                                 current.principal(),
-                                getTable().getNextRevocationSequence(),
-                                current.earlierRevocations())
+                                getTable().getNextRevocationSequence())
                         .encodeValue();
     }
 

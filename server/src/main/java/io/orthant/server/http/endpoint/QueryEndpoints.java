@@ -51,7 +51,8 @@ public final class QueryEndpoints {
             long count,
             String version,
             List<PlanPart> parts,
-            @Nullable List<String> unverifiedTags) {}
+            @Nullable List<String> unverifiedTags,
+            @Nullable List<String> unknownTags) {}
 
     private record PlanPart(
             long fromId,
@@ -248,6 +249,7 @@ public final class QueryEndpoints {
                 plan.count(),
                 plan.version().toText(),
                 parts,
-                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags());
+                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags(),
+                plan.unknownTags().isEmpty() ? null : plan.unknownTags());
     }
 }

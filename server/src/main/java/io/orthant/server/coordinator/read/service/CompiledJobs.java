@@ -109,10 +109,7 @@ final class CompiledJobs {
             for (Operand operand : compiled.getCheckedOperands()) {
                 boolean isSkipped =
                         isFoundByOperand[operandIndex] && compiled.job().kind() != Job.Kind.CHECK_TAGS;
-                if (!isSkipped
-                        && (operand.isPrefix()
-                                ? version.hasTagWithPrefix(operand.name())
-                                : version.hasTag(operand.name()))) {
+                if (!isSkipped && operand.existsIn(version)) {
                     isFoundByOperand[operandIndex] = true;
                 } else {
                     missingOperands.set(operandIndex);
