@@ -780,10 +780,6 @@ components:
     Role: { enum: [count, export, write, admin] }
     Size: { type: integer, format: int64, minimum: 0 }
     Names: { type: array, items: { type: string } }
-    UnknownTags:
-      description: With `allow_unknown_tags`, the tags, patterns and tag ranges that were read as empty. Omitted if there are none.
-      type: array
-      items: { type: string }
     UnverifiedTags:
       description: Tags that are empty in the queried interval, and that only unavailable ranges outside it might know.
       type: array
@@ -834,21 +830,18 @@ components:
       properties:
         count: { $ref: "#/components/schemas/Size" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
-        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Counts:
       type: object
       required: [counts]
       properties:
         counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
-        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Overlap:
       type: object
       required: [counts]
       properties:
         counts: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Size" } } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
-        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     TagCount:
       type: object
       required: [tag, count]
@@ -862,7 +855,6 @@ components:
         count: { $ref: "#/components/schemas/Size" }
         tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
-        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Tags:
       type: object
       required: [tags, next_tag]
@@ -876,7 +868,6 @@ components:
         user_ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
         next_id: { $ref: "#/components/schemas/OptionalId" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
-        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     ExportPart:
       type: object
       required: [from_id, to_id, count, urls]
@@ -893,7 +884,6 @@ components:
         count: { $ref: "#/components/schemas/Size" }
         parts: { type: array, items: { $ref: "#/components/schemas/ExportPart" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
-        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Range:
       type: object
       required: [range_id, from_id, to_id, replicas, leader, in_sync_replicas, learners, stored_bytes, updates_per_second, evaluation_cores]

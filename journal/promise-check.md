@@ -156,6 +156,36 @@ The times include a Python client and a tunnelled network, and the VMs' speeds v
   This and the update of 4.4 s would fit a leader in the cut zone that keeps its majority through a node that it still reaches. That was not verified.
 - The cause of the count of 1.3 s was not investigated.
 
+### Every write operation
+
+A model that had written none of the product ran the check once at commit 1298e79, with the default duration: 27 faults, 31,774 checks, of which
+11,516 concern revocations, and **no violation**. That predates its [fixes](simulator.md#tag-operations-restores-and-tokens-together).
+
+It then added two staged revocations, and ran them alone:
+
+| Case | 9f7d320 | 1298e79 |
+|---|---|---|
+| Two of five nodes are cut off | reported as complete | both are in `pending_node_ids` |
+| First request to a node that was down | 200 | 401 |
+
+It also ran the new regression tests on 9f7d320, changing only calls that do not exist there. The tests of
+[the staged commit](staged-commit.md), of [the token commands](token-revocation.md) and of the clients' truncated exports were not run there.
+
+| Test | Failures on 9f7d320 |
+|---|---|
+| `DiskFaultTest`, `RollbackInPlaceTest` | 18 of 20; the other two check that a node does not wait |
+| `RestoreFenceTest` | 4 of 4; three had to run alone, since a failure leaves the shared cluster unusable |
+| `KafkaIngestTest` | the 5 new tests of faults |
+| `InputFilesTest`, `ServerStartTest`, `NodeListingTest`, `ProducerLimitTest` | 17 of 17 |
+| `DataCommandsTest` | the new test of `drop` |
+| The console in a browser | 12 of the 12 new tests, in a run limited to 7 minutes |
+
+`WriteCoordinatorTest.nodeThatIsFullOfItsOwnRequestsStillRelays` passes without the relay budget of 618901b too, so that fix still lacks a regression test.
+
+A Kafka group whose offsets had expired replayed a topic that still started at offset 0, which can restore deleted users. A flag for every new group would
+break each first start, and a durable record of groups needs a new API. A group without offsets now needs the flag if the first record is over a day old.
+That relies on the records' timestamps, and on offsets being kept for at least a day.
+
 ## Does the checker find bugs?
 
 Eight patches of `testkit/planted-bugs` ran for 60 s each, with the faults that suit them.

@@ -51,3 +51,23 @@ Rules L and F, the tiling, and the checks of tag versions and restores do not ch
 - A delegate starts its turn with neutral scores, and must find a failed node of its row by itself.
 - Updates take one more hop.
 - `BurstGate` and its companions had measured gains ([bursts.md](bursts.md)) that the pause may not match.
+
+## A draft in the simulator
+
+An unmerged draft (commit 2ccad92) took the coordinator from 10,009 to 9,029 lines. It lacks the reported backlog, the two classes of
+batches, stage timers, and a reduction of breakdowns along the grid. In one run it passed 104 of 109 simulated tests of the coordinator,
+including all of `CountsUnderFaultsTest`, `StalledDelegateTest` and `WriteCoordinatorTest`. The seeded simulation and the fault tests on real
+processes were not run.
+
+| Failing test | Assertion |
+|---|---|
+| `ZoneLossTest`, three cases | Which nodes are delegates, which assumes fixed roles. Two cases stopped before their latency check |
+| `QueryResultsTest`, a burst | 33 frames against a limit of 24, which assumes that only a majority attests |
+| `FanOutTrafficTest` | A median of 17 peers against a limit below 6 |
+
+That last test has 60 nodes, 61 ranges and 600 counts/s, with one seed. Pairs are requests with their replies.
+
+| Coordinator | Pairs per count | Pairs/s, median and busiest node | Median peers | p99, simulated ms |
+|---|---|---|---|---|
+| Commit f0fec41, which also fails the limit on peers, for an unknown reason | 80.4 | 1,443, 3,546 | 59 | 31.7 |
+| The draft | 92.6 | 1,538, 3,168 | 17 | 27.5 |

@@ -128,6 +128,28 @@ same way without that commit and its parent.
 The disk of n3 equals one whose fsync never finished, so no rule could have told them apart. A node now
 [fsyncs the marker](shared-log.md#damage-to-the-last-batch) before it responds. The simulator is unchanged.
 
+## Tag operations, restores and tokens together
+
+With all three in one run, 19,997 of seeds 1 to 20,000 passed.
+
+| Seeds | Check | Cause | Fix |
+|---|---|---|---|
+| 10042 | `TOKEN` | A new token overwrote the tombstone of its name. After all nodes had restarted, none gossiped that revocation, and a rolled-back node served the token | An entry keeps up to 32 earlier revocations of its name |
+| 2928, 14108 | `AVAILABILITY` | A high typical latency, probably left by the faults of the restore phase, delayed the first probe of a delegate to 300 ms. With the probe's 200 ms, a count lost 500 ms at its root and 500 ms at its aggregator, which were the same node | The first probe is due after at most 152 ms. The further probes in an overload were not measured |
+
+Each fix has a regression test, since it can change a seed's timing. Seeds 1 to 20,000 at commit 84edaf7: 20000 seeds passed and 0 failed in 458.3 s.
+
+A test also confirmed a suspicion from reading. A replica whose log had lost the addition of its peers, and whose segment was missing, took itself for the
+only replica and refused every snapshot. It now accepts one of a later generation than its log.
+
+`WITNESS_DELAY` is gone. A rollback is exempt only after a reboot, within 3 s of other faults, and if no evidence reached the node; all later violations of
+that seed are then ignored. That applied to 2 of the first 2,942 seeds. `AvailabilityCheck` again fails a range with a learner that serves without a majority, and excuses
+a refusal only if a running replica has logged a promotion whose quorum is not running.
+
+At commit 1298e79, all 44 planted bugs apply and 43 are found: `tag-versions-not-compared` by seed 2, `no-restore-fence` by seed 20, and the last,
+`no-copy-detection`, by seed 2136. **`read-across-restore` is not found by seeds 1 to 9,928.** `plant-bugs` first counted it as found, because it accepts
+any failure, here that of seed 2928.
+
 ## Wrong alarms of the checks
 
 - A parent and its right half do overlap on one node, briefly after a restart, until the parent replays the split.

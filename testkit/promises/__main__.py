@@ -79,7 +79,9 @@ def check_local_clusters(arguments: argparse.Namespace, session: Session) -> lis
     check_backups(session, backup_client.backups, launcher)
     with session.history.record_timeout(), launcher.start_cluster(arguments.nodes, is_secure=True) as cluster:
         token_session = Session([node.url for node in cluster.nodes], session.prefix, session.history)
-        TokenCheck(token_session, cluster).check_tokens(arguments.duration / 4)
+        token_check = TokenCheck(token_session, cluster)
+        token_check.check_missed_revocations()
+        token_check.check_tokens(arguments.duration / 4)
     return range_bounds
 
 

@@ -2,11 +2,11 @@
 
 import random
 from functools import partial
-from itertools import count
+from itertools import count, permutations
 
 from cluster import Cluster, Node
 from faults import FaultInjector
-from transport import send_request, wait_until
+from transport import send_request, send_until_success, wait_until
 from workload import Workload
 from writers import Session
 
@@ -16,6 +16,9 @@ PROPAGATION_TIMEOUT_SECONDS = 30
 # Each client keeps some tokens valid, so that it can revoke one that a node learned of before its fault.
 VALID_TOKENS_PER_CLIENT = 3
 RECENT_REVOCATION_COUNT = 50
+# Lets a request reach a restarted node before the first reply of its peers.
+LINK_DELAY_SECONDS = 0.4
+START_TIMEOUT_SECONDS = 90
 
 
 class TokenCheck:
@@ -46,6 +49,38 @@ class TokenCheck:
         for name in (name for names in valid_names_by_client for name in names):
             wait_until(partial(self.is_accepted_everywhere, name), PROPAGATION_TIMEOUT_SECONDS, f"the token {name}")
 
+    def check_missed_revocations(self) -> None:
+        """Revokes one token while a minority is cut off, and another while a node is down."""
+        coordinator, *others = self.cluster.nodes
+        minority = others[-(len(others) // 2) :]
+        for name in ("cut-off", "down"):
+            response = send_until_success(coordinator.url, "/v1/admin/tokens", {"name": name, "roles": ["export"]})
+            self.tokens_by_name[name] = response.parse_json()["token"]
+            wait_until(partial(self.is_accepted_everywhere, name), PROPAGATION_TIMEOUT_SECONDS, f"the token {name}")
+
+        self.cluster.network.cuts = {
+            (sender.node_id, receiver.node_id)
+            for sender, receiver in permutations(self.cluster.nodes, 2)
+            if (sender in minority) != (receiver in minority)
+        }
+        response = send_until_success(coordinator.url, "/v1/admin/tokens/revoke", {"name": "cut-off"})
+        pending_ids = response.parse_json().get("pending_node_ids", [])
+        minority_ids = sorted(node.node_id for node in minority)
+        self.history.record_comparison("revocation", "pending_node_ids", response, pending_ids, minority_ids)
+        self.cluster.network.cuts = set()
+        self.cluster.wait_for_recovery()
+
+        stopped = others[-1]
+        stopped.kill_process()
+        send_until_success(coordinator.url, "/v1/admin/tokens/revoke", {"name": "down"})
+        self.cluster.network.delays = {
+            (node.node_id, stopped.node_id): LINK_DELAY_SECONDS for node in self.cluster.nodes
+        }
+        stopped.start_process()
+        wait_until(partial(self.use_revoked_token, "down", stopped), START_TIMEOUT_SECONDS, f"{stopped.url} to answer")
+        self.cluster.network.delays = {}
+        self.cluster.wait_for_recovery()
+
     def change_token(self, valid_names: list[str]) -> None:
         if len(valid_names) <= VALID_TOKENS_PER_CLIENT:
             name = f"token-{next(self.numbers)}"
@@ -73,11 +108,14 @@ class TokenCheck:
         if self.revocations:
             self.use_revoked_token(*random.choice(self.revocations[-RECENT_REVOCATION_COUNT:]))
 
-    def use_revoked_token(self, name: str, node: Node) -> None:
+    def use_revoked_token(self, name: str, node: Node) -> bool:
+        """Returns whether the node accepted or refused the token."""
         response = send_request(node.url, "/v1/identity", token=self.tokens_by_name[name])
         self.history.record_response("revoked token", response, (401,))
-        if response.status in (200, 401):
-            self.history.record_comparison("revocation", f"{name} on {node.node_id}", response, response.status, 401)
+        if response.status not in (200, 401):
+            return False
+        self.history.record_comparison("revocation", f"{name} on {node.node_id}", response, response.status, 401)
+        return True
 
     def is_accepted_everywhere(self, name: str) -> bool:
         token = self.tokens_by_name[name]

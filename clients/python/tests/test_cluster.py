@@ -165,8 +165,7 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     client.delete_users([first_id + 1])
     assert client.list_users(ALL & tag("copy")).user_ids == [first_id + 2]
     client.drop_tag("copy")
-    with pytest.warns(orthant.UnknownTagsWarning, match="copy"):
-        assert client.count("copy", allow_unknown_tags=True) == 0
+    assert client.count("copy", allow_unknown_tags=True) == 0
 
 
 def test_import_names_ignored_columns_and_refuses_an_empty_replace(client: Client, tmp_path: Path) -> None:

@@ -22,7 +22,6 @@ from .errors import (
     TransportError,
     UnauthenticatedError,
     UnknownTagError,
-    UnknownTagsWarning,
     UnverifiedTagsWarning,
 )
 from .expression import ALL, Expression, Prefix, any_of, at_least, prefix, tag
@@ -50,7 +49,6 @@ __all__ = [
     "TransportError",
     "UnauthenticatedError",
     "UnknownTagError",
-    "UnknownTagsWarning",
     "UnverifiedTagsWarning",
     "Update",
     "UserPage",

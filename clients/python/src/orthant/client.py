@@ -21,7 +21,7 @@ from urllib.parse import urlencode
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._producers import get_producer_pool
-from .errors import ConflictError, IgnoredColumnsWarning, TagIncompleteError, UnknownTagsWarning, UnverifiedTagsWarning
+from .errors import ConflictError, IgnoredColumnsWarning, TagIncompleteError, UnverifiedTagsWarning
 from .expression import Expression
 from .results import Breakdown, Overlap, Update, UserPage
 
@@ -326,8 +326,6 @@ class Client:
 
     def _query(self, path: str, kind: Kind, **fields: Any) -> Any:
         response = self._send(Request(kind, path, _encode_body(self._timeout, **fields), self._timeout))
-        if unknown_tags := response.get("unknown_tags"):
-            warnings.warn(f"the unknown tags {unknown_tags} were read as empty", UnknownTagsWarning, stacklevel=3)
         if unverified_tags := response.get("unverified_tags"):
             message = f"no reachable range knows the tags {unverified_tags}, so they were read as empty"
             warnings.warn(message, UnverifiedTagsWarning, stacklevel=3)

@@ -137,7 +137,7 @@ final class Bodies {
                     && json.nextToken() == JsonToken.VALUE_NUMBER_INT) {
                 long count = json.getLongValue();
                 if (json.nextToken() == JsonToken.END_OBJECT) {
-                    return new CountResponse(count, null, null);
+                    return new CountResponse(count, null);
                 }
             }
         } catch (IOException e) {

@@ -64,11 +64,6 @@ public final class Export {
         return plan.count();
     }
 
-    /** Returns the tags that were read as empty because the options allow unknown tags. */
-    public List<String> getUnknownTags() {
-        return Objects.requireNonNullElse(plan.unknownTags(), List.of());
-    }
-
     /** Returns the tags that were read as empty because only unreachable ranges might know them. */
     public List<String> getUnverifiedTags() {
         return Objects.requireNonNullElse(plan.unverifiedTags(), List.of());

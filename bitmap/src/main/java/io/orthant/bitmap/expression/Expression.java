@@ -7,17 +7,14 @@ import java.util.function.Consumer;
 
 /** A parsed set expression. The parser's limits bound its depth to a few hundred nodes, so recursion over it is safe. */
 public sealed interface Expression {
-    /** A leaf that names tags. */
-    sealed interface TagTerm extends Expression {}
-
     /** The members of one tag; {@code name} is normalized. */
-    record Tag(String name) implements TagTerm {}
+    record Tag(String name) implements Expression {}
 
     /**
      * One argument for each tag whose name starts with {@code prefix}, which may be empty. It occurs only as a direct
      * operand of {@link Or} or {@link AtLeast}.
      */
-    record Pattern(String prefix) implements TagTerm {}
+    record Pattern(String prefix) implements Expression {}
 
     /** All known users. */
     record All() implements Expression {}
@@ -68,8 +65,8 @@ public sealed interface Expression {
     /** Returns the distinct tag names, in order of first appearance. */
     default List<String> listTags() {
         Set<String> names = new LinkedHashSet<>();
-        visitTagTerms(term -> {
-            if (term instanceof Tag tag) {
+        visitNodes(node -> {
+            if (node instanceof Tag tag) {
                 names.add(tag.name());
             }
         });
@@ -79,20 +76,18 @@ public sealed interface Expression {
     /** Returns the distinct prefixes of patterns, in order of first appearance. */
     default List<String> listPrefixes() {
         Set<String> prefixes = new LinkedHashSet<>();
-        visitTagTerms(term -> {
-            if (term instanceof Pattern pattern) {
+        visitNodes(node -> {
+            if (node instanceof Pattern pattern) {
                 prefixes.add(pattern.prefix());
             }
         });
         return List.copyOf(prefixes);
     }
 
-    default void visitTagTerms(Consumer<TagTerm> visitor) {
-        if (this instanceof TagTerm term) {
-            visitor.accept(term);
-        }
+    private void visitNodes(Consumer<Expression> visitor) {
+        visitor.accept(this);
         for (Expression child : getChildren()) {
-            child.visitTagTerms(visitor);
+            child.visitNodes(visitor);
         }
     }
 }

@@ -28,7 +28,7 @@ public final class CountsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             CountsResponse response = client.countAll(expressions, query.toOptions());
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryArguments.reportUnverifiedTags(response.unverifiedTags());
             output.print(
                     response,
                     List.of("expression", "count"),

@@ -53,7 +53,8 @@ public final class IngestCommand {
 
         @Option(
                 names = "--allow-expired-start",
-                description = "Let a group without offsets start although Kafka has deleted the first records.")
+                description =
+                        "Let a group without offsets start although the first records are deleted or over a day old.")
         private boolean allowsExpiredStart;
 
         @Option(

@@ -30,7 +30,7 @@ public final class OverlapCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             OverlapResponse response = client.getOverlap(expressions, query.toOptions());
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryArguments.reportUnverifiedTags(response.unverifiedTags());
             List<List<Object>> rows = new ArrayList<>();
             for (int index = 0; index < expressions.size(); index++) {
                 rows.add(Stream.<Object>concat(

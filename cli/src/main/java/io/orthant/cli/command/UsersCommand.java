@@ -28,7 +28,7 @@ public final class UsersCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             UsersResponse page = client.listUsers(expression, limit, query.toOptions());
-            QueryArguments.reportEmptyTags(page.unverifiedTags(), page.unknownTags());
+            QueryArguments.reportUnverifiedTags(page.unverifiedTags());
             Writer output = Terminal.openWriter();
             for (long userId : page.userIds()) {
                 output.append(Long.toString(userId)).append('\n');

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -45,6 +46,9 @@ public final class KafkaIngest {
 
     /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
     private static final int MAX_BACKLOG_PAIRS = 160_000;
+
+    /** Kafka keeps offsets for 7 days by default, and ranges ignore a replay for a day, so a younger record cannot apply twice. */
+    private static final Duration MAX_FIRST_RECORD_AGE = Duration.ofDays(1);
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(60);
@@ -289,22 +293,32 @@ public final class KafkaIngest {
 
     /** Kafka cannot tell a new group from one whose offsets have expired. */
     private long findStartOffset(TopicPartition partition) {
-        // The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0.
-        long offset = TopicBinding.awaitResult(
-                        admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
-                                .partitionResult(partition),
-                        "cannot list the offsets of " + partition)
-                .offset();
-        if (offset > 0) {
+        long offset = fetchOffsetInfo(partition, OffsetSpec.earliest()).offset();
+        if (offset > 0 || startsWithOldRecord(partition)) {
             String problem = "group " + settings.groupId() + " has no offset in " + partition
-                    + ", because it is new or its offsets have expired, and the records before offset " + offset
-                    + " are deleted, so updates may be missing";
+                    + ", because it is new or its offsets have expired, and "
+                    + (offset > 0
+                            ? "the records before offset " + offset + " are deleted, so updates may be missing"
+                            : "the first record is over a day old, so a replay may restore deleted users");
             if (!settings.allowsExpiredStart()) {
                 throw new KafkaException(problem + "; to start there anyway, pass --allow-expired-start once");
             }
             LOGGER.warn("{}", problem);
         }
         return offset;
+    }
+
+    /** Requires that the partition starts at offset 0. */
+    private boolean startsWithOldRecord(TopicPartition partition) {
+        ListOffsetsResultInfo first = fetchOffsetInfo(partition, OffsetSpec.forTimestamp(0));
+        return first.offset() >= 0 && first.timestamp() < System.currentTimeMillis() - MAX_FIRST_RECORD_AGE.toMillis();
+    }
+
+    /** The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0. */
+    private ListOffsetsResultInfo fetchOffsetInfo(TopicPartition partition, OffsetSpec spec) {
+        return TopicBinding.awaitResult(
+                admin.listOffsets(Map.of(partition, spec)).partitionResult(partition),
+                "cannot list the offsets of " + partition);
     }
 
     private static IOException translateFailure(KafkaException failure) {

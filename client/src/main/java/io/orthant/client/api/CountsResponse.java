@@ -4,7 +4,4 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts of several expressions, all from the same version of each range. */
-public record CountsResponse(
-        long[] counts,
-        @Nullable List<String> unverifiedTags,
-        @Nullable List<String> unknownTags) {}
+public record CountsResponse(long[] counts, @Nullable List<String> unverifiedTags) {}

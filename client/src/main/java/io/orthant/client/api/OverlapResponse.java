@@ -4,7 +4,4 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Pairwise intersections: {@code counts[i][j]} users match both expression i and expression j. */
-public record OverlapResponse(
-        long[][] counts,
-        @Nullable List<String> unverifiedTags,
-        @Nullable List<String> unknownTags) {}
+public record OverlapResponse(long[][] counts, @Nullable List<String> unverifiedTags) {}

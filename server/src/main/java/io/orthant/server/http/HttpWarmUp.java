@@ -83,6 +83,6 @@ final class HttpWarmUp {
         return expression == null
                 ? new UpdateResponse(parameters.require(Fields.UPDATES).submittedPairCount())
                 : new CountResponse(
-                        ExpressionParser.parse(expression).listTags().size(), null, null);
+                        ExpressionParser.parse(expression).listTags().size(), null);
     }
 }

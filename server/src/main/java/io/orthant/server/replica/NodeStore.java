@@ -160,8 +160,25 @@ final class NodeStore implements WriteAheadLog.Owner {
         preservedReplicas.replaceAll((_, replica) -> replica.markIncomplete());
     }
 
+    /** A generation beyond the preserved replica's log proves that the log lost entries, and that the range has other replicas. */
+    void releaseOutdatedReplica(RangeDescriptor offered) {
+        preservedReplicas.computeIfPresent(
+                offered.getRangeId(),
+                (_, preserved) -> offered.getGeneration()
+                                > new StoreLoader.StoredReplica(preserved)
+                                        .log
+                                        .getLatestConfiguration()
+                                        .generation()
+                        ? null
+                        : preserved);
+    }
+
+    boolean isPreserved(long rangeId) {
+        return preservedReplicas.containsKey(rangeId);
+    }
+
     boolean isRemoved(long rangeId, int replicaId) {
-        return replicaId <= tombstones.getOrDefault(rangeId, 0) || preservedReplicas.containsKey(rangeId);
+        return replicaId <= tombstones.getOrDefault(rangeId, 0);
     }
 
     /** Returns whether this node ever deleted a replica of the range, be it removed or damaged. */

@@ -23,7 +23,8 @@ final class SnapshotInstaller {
         RangeDescriptor descriptor = image.descriptor();
         host.removeIfObsolete(descriptor);
         Replica replica = host.findReplica(descriptor.getRangeId());
-        if (host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())) {
+        if (host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())
+                || host.getStore().isPreserved(descriptor.getRangeId())) {
             return false;
         }
         if (replica == null) {

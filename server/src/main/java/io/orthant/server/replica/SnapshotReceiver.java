@@ -49,6 +49,7 @@ final class SnapshotReceiver {
 
     void handleOffer(String senderNodeId, SnapshotOffer offer) {
         long rangeId = offer.image().descriptor().getRangeId();
+        host.getStore().releaseOutdatedReplica(offer.image().descriptor());
         if (!transfers.containsKey(rangeId)
                 && transfers.size() < MAX_TRANSFER_COUNT
                 && installer.needsSnapshot(offer)) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 final class RevocationGossip {
     /** About 3 KB per connection. Older revocations arrive with the metadata. */
-    private static final int MAX_REVOCATION_COUNT = 256;
+    static final int MAX_REVOCATION_COUNT = 256;
 
     private final Transport transport;
     private List<Revocation> revocations = List.of();

@@ -115,13 +115,13 @@ public final class TokenRegistry {
         }
         Instant createdAt = Instant.ofEpochMilli(loop.getWallClockMillis()).truncatedTo(ChronoUnit.SECONDS);
         Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt.toString());
-        StoredToken created = new StoredToken(hashToken(token), principal, null);
+        String hash = hashToken(token);
         long startNanos = loop.getNanoTime();
-        return admin.updateMetadata(key, () -> encodeCreation(key, created), timeout)
+        return admin.updateMetadata(key, () -> encodeCreation(key, hash, principal), timeout)
                 .thenCompose(_ -> {
                     TokenTable table = getTable();
                     StoredToken stored = table.findToken(key);
-                    if (stored == null || !stored.sha256().equals(created.sha256())) {
+                    if (stored == null || !stored.sha256().equals(hash)) {
                         throw createNameConflict(name);
                     }
                     table.listExpiredKeys().forEach(expiredKey -> deleteIfExpired(expiredKey, timeout));
@@ -139,15 +139,15 @@ public final class TokenRegistry {
                 .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, timeout));
     }
 
-    private String encodeCreation(String key, StoredToken created) {
+    private String encodeCreation(String key, String hash, Principal principal) {
         StoredToken current = getTable().findToken(key);
         if (current != null && current.revocationSequence() == null) {
-            throw createNameConflict(created.principal().name());
+            throw createNameConflict(principal.name());
         }
         if (getTable().getPrincipalsByHash().size() >= MAX_TOKEN_COUNT) {
             throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_TOKEN_COUNT + " tokens");
         }
-        return created.encodeValue();
+        return new StoredToken(hash, principal, null, getTable().listRecentRevocations(key)).encodeValue();
     }
 
     private @Nullable String encodeRevocation(String key, String name) {
@@ -160,7 +160,8 @@ public final class TokenRegistry {
                 : new StoredToken(
                                 current.sha256(),
                                 current.principal(),
-                                getTable().getNextRevocationSequence())
+                                getTable().getNextRevocationSequence(),
+                                current.earlierRevocations())
                         .encodeValue();
     }
 

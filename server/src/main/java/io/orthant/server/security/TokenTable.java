@@ -3,12 +3,15 @@ package io.orthant.server.security;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.orthant.client.api.Json;
 import io.orthant.server.security.SecurityMessages.Revocation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,9 +22,22 @@ final class TokenTable {
      * A revoked token keeps its entry, so that a repeated revocation finds it and a delayed creation cannot restore it.
      *
      * @param revocationSequence null while the token is valid
+     * @param earlierRevocations those of earlier tokens of this name, newest first; null in disk format 1
      */
     record StoredToken(
-            String sha256, Principal principal, @Nullable Long revocationSequence) {
+            String sha256,
+            Principal principal,
+            @Nullable Long revocationSequence,
+            @Nullable List<Revocation> earlierRevocations) {
+        /** Returns the revocations of this name, newest first. */
+        List<Revocation> listRevocations() {
+            List<Revocation> revocations = new ArrayList<>(earlierRevocations == null ? List.of() : earlierRevocations);
+            if (revocationSequence != null) {
+                revocations.addFirst(new Revocation(revocationSequence, Revocation.getHashPrefix(sha256)));
+            }
+            return revocations;
+        }
+
         String encodeValue() {
             return Json.MAPPER.valueToTree(this).toString();
         }
@@ -39,23 +55,27 @@ final class TokenTable {
     /** With the valid tokens, this stays below the limit of 2,048 metadata entries. */
     private static final int MAX_REVOKED_TOKEN_COUNT = 500;
 
+    /** Keeps an entry below the size limit of a metadata value. */
+    private static final int MAX_EARLIER_REVOCATION_COUNT = 32;
+
     private final Map<String, String> metadata;
     private final Map<String, StoredToken> tokensByKey = new HashMap<>();
     private final Map<String, Principal> principalsByHash = new HashMap<>();
     private final NavigableMap<Revocation, String> keysByRevocation = new TreeMap<>(Revocation.NEWEST_FIRST);
+    private final NavigableSet<Revocation> revocations = new TreeSet<>(Revocation.NEWEST_FIRST);
 
     TokenTable(Map<String, String> metadata, String bootstrapHash) {
         this.metadata = metadata;
         tokensByKey.put(
                 getKey(Principal.BOOTSTRAP.name(), bootstrapHash),
-                new StoredToken(bootstrapHash, Principal.BOOTSTRAP, null));
+                new StoredToken(bootstrapHash, Principal.BOOTSTRAP, null, null));
         metadata.forEach(this::readEntry);
         tokensByKey.forEach((key, token) -> {
+            revocations.addAll(token.listRevocations());
             if (token.revocationSequence() == null) {
                 principalsByHash.put(token.sha256(), token.principal());
             } else {
-                keysByRevocation.put(
-                        new Revocation(token.revocationSequence(), Revocation.getHashPrefix(token.sha256())), key);
+                keysByRevocation.put(token.listRevocations().getFirst(), key);
             }
         });
     }
@@ -81,12 +101,24 @@ final class TokenTable {
         return principalsByHash;
     }
 
+    /** Returns the revocations that a new token at {@code key} must keep, so that they are still gossiped after a restart. */
+    List<Revocation> listRecentRevocations(String key) {
+        StoredToken token = tokensByKey.get(key);
+        long minSequence = getNextRevocationSequence() - RevocationGossip.MAX_REVOCATION_COUNT;
+        return token == null
+                ? List.of()
+                : token.listRevocations().stream()
+                        .filter(revocation -> revocation.sequence() >= minSequence)
+                        .limit(MAX_EARLIER_REVOCATION_COUNT)
+                        .toList();
+    }
+
     Set<Revocation> getRevocations() {
-        return keysByRevocation.keySet();
+        return revocations;
     }
 
     long getNextRevocationSequence() {
-        return keysByRevocation.isEmpty() ? 1 : keysByRevocation.firstKey().sequence() + 1;
+        return revocations.isEmpty() ? 1 : revocations.first().sequence() + 1;
     }
 
     /** Returns the keys of the oldest revoked tokens beyond the limit. A bootstrap token's would become valid again. */
@@ -101,7 +133,7 @@ final class TokenTable {
         boolean isBootstrap = key.startsWith(REVOKED_BOOTSTRAP_KEY_PREFIX);
         if (isBootstrap && value.equals(REVOKED_BOOTSTRAP_VALUE_V1)) {
             String hash = key.substring(REVOKED_BOOTSTRAP_KEY_PREFIX.length());
-            tokensByKey.put(key, new StoredToken(hash, Principal.BOOTSTRAP, 0L));
+            tokensByKey.put(key, new StoredToken(hash, Principal.BOOTSTRAP, 0L, null));
         } else if (isBootstrap || key.startsWith(TOKEN_KEY_PREFIX)) {
             try {
                 tokensByKey.put(key, Json.MAPPER.readValue(value, StoredToken.class));

@@ -6,6 +6,7 @@ import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,41 @@ class DiskFaultTest extends ReplicaHostFixture {
         contents.forEach(disk::setContent);
         startNode("n1");
         awaitCount(0, 1000, "n1");
+    }
+
+    @Test
+    void damagedReplicaIsRebuiltIfItsLogHasLostTheAdditionOfItsPeers() {
+        changeMembers(0, "n1");
+        addUsers(0, 1000);
+        SimulatedDisk.Image oldDisk = getDisk("n1").copyImage();
+        changeMembers(0, "n1", "n2", "n3");
+        addUsers(0, 1010);
+        stopNode("n1");
+        getDisk("n1").restoreImage(oldDisk, true);
+        getDisk("n1").deleteFile("log-end");
+        listFiles("n1", "segment-0-").forEach(getDisk("n1")::deleteFile);
+        startNode("n1");
+        awaitCount(0, 1010, "n1");
+
+        // These writes replace every log file.
+        addUsers(0, 4000);
+        restartNode("n1");
+        awaitCount(0, 4000, "n1");
+        assertThat(getDamageCount("n1")).isZero();
+    }
+
+    @Test
+    void damagedLearnerOfARangeWithOneVoterIsRebuilt() {
+        changeMembers(0, "n1");
+        addUsers(0, 1000);
+        hosts.get("n1").findReplica(0).changeMembers(Set.of("n1", "n4"), _ -> {});
+        simulation.waitUntil(() -> hosts.get("n4").findReplica(0) != null, TIMEOUT);
+        Replica learner = hosts.get("n4").findReplica(0);
+        assertThat(ReplicaLogs.getLatestConfiguration(learner).getVoterCount()).isOne();
+
+        hosts.get("n4").discardReplica(learner, "injected by the test");
+
+        awaitCount(0, 1000, "n4");
     }
 
     @Test

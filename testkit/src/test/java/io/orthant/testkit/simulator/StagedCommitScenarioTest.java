@@ -221,10 +221,7 @@ class StagedCommitScenarioTest {
     }
 
     private CompletableFuture<Long> startSave(String nodeId, String expression, WriteOptions options) {
-        return getCore(nodeId)
-                .getTagOperations()
-                .saveTag("target", expression, false, options)
-                .thenApply(response -> response.count());
+        return getCore(nodeId).getTagOperations().saveTag("target", expression, false, options);
     }
 
     private CompletableFuture<Void> startDrop(String nodeId, String tag) {

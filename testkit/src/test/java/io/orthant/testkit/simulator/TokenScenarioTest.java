@@ -113,6 +113,28 @@ class TokenScenarioTest {
     }
 
     @Test
+    void revocationIsStillGossipedAfterItsNameIsReusedAndAllNodesRestart() {
+        simulation.getNetwork().isolateNode(target.getNodeId());
+        revokeToken(NAME);
+        for (String token : List.of("second-secret", "third-secret")) {
+            simulation.awaitResult(addToken(controller, NAME, token));
+            revokeToken(NAME);
+        }
+        cluster.getNodes().forEach(node -> node.getMachine().killProcess());
+        simulation.getNetwork().healLinks();
+        simulation
+                .getNetwork()
+                .setInterceptor((_, receiver, message) ->
+                        receiver.equals(target.getNodeId()) && PlacementMessages.TYPES.contains(message.getClass())
+                                ? Interceptor.DROP
+                                : 0);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        simulation.runFor(TIMEOUT);
+        callNode(target, core -> core.getQueries().count("ALL", new ReadOptions(IdInterval.ALL, true, 5000)));
+        assertThat(isAccepted(target, TOKEN)).isFalse();
+    }
+
+    @Test
     void pausedControllerRefusesItsFirstRequest() {
         controller.pause();
         List<String> pendingNodeIds = callNode(target, core -> core.getTokens().revokeToken(NAME, TIMEOUT));

@@ -109,8 +109,13 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     void produceValue(String topic, int partition, String value) {
+        produceValue(topic, partition, value, Duration.ZERO);
+    }
+
+    void produceValue(String topic, int partition, String value, Duration age) {
         producer.send(
-                new ProducerRecord<>(topic, partition, null, value.getBytes(UTF_8)),
+                new ProducerRecord<>(
+                        topic, partition, System.currentTimeMillis() - age.toMillis(), null, value.getBytes(UTF_8)),
                 (_, failure) -> sendFailure.compareAndSet(null, failure));
     }
 

@@ -175,6 +175,28 @@ class KafkaIngestTest {
     }
 
     @Test
+    void expiryOfOffsetsAloneIsReportedInsteadOfReplayingOldRecords() throws Exception {
+        broker.createTopic(new NewTopic("retained", 1, (short) 1).configs(Map.of("retention.ms", "-1")));
+        broker.produceValue(
+                "retained", 0, "{\"op\":\"add\",\"tag\":\"retained\",\"user_id\":800001}", Duration.ofDays(8));
+        broker.flushRecords();
+        assertThatThrownBy(() -> ingestToEnd("retained", null, client::updateAsync))
+                .hasMessageContaining("--allow-expired-start");
+        assertThat(broker.startIngest("retained", cluster, "--stop-at-end", "--allow-expired-start")
+                        .waitFor())
+                .isZero();
+        assertThat(listUsers("retained")).containsExactly(800_001);
+        client.deleteUsers(800_001);
+        client.update(List.of(Update.add("retained", 1)));
+        broker.admin.deleteConsumerGroups(List.of("retained")).all().get();
+        broker.produceAdds("retained", 2, 3);
+
+        assertThatThrownBy(() -> ingestToEnd("retained", null, client::updateAsync))
+                .hasMessageContaining("may restore deleted users");
+        assertThat(listUsers("retained")).containsExactly(1);
+    }
+
+    @Test
     void recreatedTopicStopsTheConsumerAndIsReadWholeAfterARestart() throws Exception {
         broker.createTopic("recreated", 1);
         broker.produceAdds("recreated", 0, 100);

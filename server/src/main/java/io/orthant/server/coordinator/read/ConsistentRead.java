@@ -5,7 +5,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
-import io.orthant.server.coordinator.read.protocol.Query;
+import io.orthant.server.coordinator.read.quorum.Query;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -14,10 +14,11 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.fanout.Dispatcher;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
-import io.orthant.server.coordinator.read.protocol.Query;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.coordinator.read.service.AsyncSemaphore;
@@ -26,8 +27,6 @@ import io.orthant.server.coordinator.read.service.PinTable;
 import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
-import io.orthant.server.coordinator.scatter.FanOut;
-import io.orthant.server.coordinator.scatter.Scatter;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RestoreFence;
@@ -90,16 +89,20 @@ public final class QueryCoordinator {
     private final long maxExportCount;
     private int exportCount;
 
+    public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
+        this(environment, transport, replicas, view, FanOut.DEFAULT);
+    }
+
     public QueryCoordinator(
-            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, Scatter scatter) {
+            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, FanOut fanOut) {
         loop = environment.loop();
-        RpcClient rpc = new RpcClient(environment, transport, scatter);
+        RpcClient rpc = new RpcClient(environment, transport);
         services = new ReadContext.Services(
                 environment,
                 transport,
                 view,
                 rpc,
-                new Dispatcher(environment, view, scatter, rpc),
+                new Dispatcher(environment, view, rpc, fanOut),
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(loop);
         bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
@@ -119,11 +122,11 @@ public final class QueryCoordinator {
         pins.start(services.transport());
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
-                case Request.Frame frame -> {
-                    services.dispatcher().recordFrame(frame);
-                    frameService.handleFrame(frame, call);
+                case Request.Frame frame -> frameService.handleFrame(frame, call);
+                case Request.Delegate delegate -> {
+                    frameService.recordDelegation();
+                    services.dispatcher().handleDelegate(delegate, call);
                 }
-                case Request.Delegate delegate -> services.dispatcher().handleDelegate(delegate, call);
                 case Request.SelectIds select -> selectService.handleRequest(select, call);
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
             }
@@ -135,31 +138,25 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
         return submitJob(
-                job,
-                options,
-                answer -> new CountResponse(
-                        answer.result().values()[0], answer.findUnverifiedTags(), answer.findUnknownTags()));
+                job, options, answer -> new CountResponse(answer.result().values()[0], answer.findUnverifiedTags()));
     }
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
         checkBounds("the number of expressions", expressions.size(), 0, MAX_COUNTS_EXPRESSION_COUNT);
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions, options);
         return submitJob(
-                job,
-                options,
-                answer -> new CountsResponse(
-                        answer.result().values(), answer.findUnverifiedTags(), answer.findUnknownTags()));
+                job, options, answer -> new CountsResponse(answer.result().values(), answer.findUnverifiedTags()));
     }
 
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
         int size = expressions.size();
         checkBounds("the number of expressions", size, 0, MAX_OVERLAP_EXPRESSION_COUNT);
-        return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions), options, answer -> {
+        return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions, options), options, answer -> {
             long[][] matrix = new long[size][];
             Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
-            return new OverlapResponse(matrix, answer.findUnverifiedTags(), answer.findUnknownTags());
+            return new OverlapResponse(matrix, answer.findUnverifiedTags());
         });
     }
 
@@ -173,7 +170,7 @@ public final class QueryCoordinator {
     public CompletableFuture<UsersResponse> listUsers(
             String expression, int limit, ReadOptions options, IntConsumer sizeListener) {
         checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
         return submitResult(
                 limit > MAX_SMALL_PAGE_SIZE, options, context -> UserPage.readPage(context, job, limit, sizeListener));
     }
@@ -186,9 +183,7 @@ public final class QueryCoordinator {
 
     /** Checks the tags and that every range is available, so that these errors precede the first byte. */
     public CompletableFuture<ExportStream> openExport(String expression, ExportFormat format, ReadOptions options) {
-        CheckedJob parsed = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
-        // A stream does not list unknown tags, since each part of an export would have to ask every range.
-        CheckedJob job = options.allowsUnknownTags() ? parsed.withoutCheck() : parsed;
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
         boolean isRoaring = format == ExportFormat.ROARING64;
         return submitPacedRequest(BulkPacer.Kind.EXPORT_START, Export.BLOCK_COST_NANOS, options, context -> {
             if (exportCount >= maxExportCount) {
@@ -210,7 +205,7 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
         return submitPacedRequest(
                 BulkPacer.Kind.EXPORT_PLAN,
                 PLAN_COST_NANOS,
@@ -219,12 +214,9 @@ public final class QueryCoordinator {
                         .thenApply(ExportPlan::of));
     }
 
-    /**
-     * Evaluates the expression of a save as a trial, and returns its unknown tags.
-     * It fails as a count would, and past the limits of {@link SaveCost}.
-     */
-    public CompletableFuture<List<String>> checkSave(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.MEASURE_SAVE, List.of(expression));
+    /** Evaluates the expression of a save as a trial. It fails as a count would, and past the limits of {@link SaveCost}. */
+    public CompletableFuture<Void> checkSave(String expression, ReadOptions options) {
+        CheckedJob job = CheckedJob.parse(Job.Kind.MEASURE_SAVE, List.of(expression), options);
         ReadOptions limited = new ReadOptions(
                 options.interval(),
                 options.allowsUnknownTags(),
@@ -232,11 +224,9 @@ public final class QueryCoordinator {
         return submitRequest(
                 limited,
                 false,
-                context -> job.run(context, Query.Mode.BULK, false).thenApply(answer -> {
-                    SaveCost.checkHeapLimit(
-                            answer.result().tiles(), services.environment().heapBytes());
-                    return answer.unknownTags();
-                }));
+                context -> job.run(context, Query.Mode.BULK, false)
+                        .thenAccept(answer -> SaveCost.checkHeapLimit(
+                                answer.result().tiles(), services.environment().heapBytes())));
     }
 
     /**
@@ -244,7 +234,8 @@ public final class QueryCoordinator {
      * PinTable#EXPIRY_NANOS}.
      */
     public CompletableFuture<List<PinnedRange>> pinRanges(ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix("");
+        CheckedJob job =
+                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix("");
         return submitRequest(
                 options,
                 false,

@@ -9,10 +9,10 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
-import io.orthant.server.coordinator.read.protocol.Query;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
 import io.orthant.server.runtime.Environment;
@@ -61,7 +61,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                 .toList();
         int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
         String prefix = Objects.requireNonNullElse(selection.prefix(), "");
-        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked);
+        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked, options);
         return new TagReport(
                 tags == null ? check.withListedPrefix(prefix) : check,
                 new Request.TagQuery(
@@ -76,7 +76,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
     static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         QueryCoordinator.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
-                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix(prefix),
+                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix(prefix),
                 new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
     }
 
@@ -110,8 +110,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                             return new BreakdownResponse(
                                     result.totals().audienceCount(),
                                     largest,
-                                    result.answer().findUnverifiedTags(),
-                                    result.answer().findUnknownTags());
+                                    result.answer().findUnverifiedTags());
                         },
                         context.getBulkExecutor());
     }

@@ -2,7 +2,7 @@ package io.orthant.server.coordinator.read;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.api.UsersResponse;
-import io.orthant.server.coordinator.read.protocol.Query;
+import io.orthant.server.coordinator.read.quorum.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,8 +55,7 @@ final class UserPage {
                 .flatMapToLong(block -> Arrays.stream(block.toArray()))
                 .toArray();
         return ids.length > limit
-                ? new UsersResponse(
-                        Arrays.copyOf(ids, limit), ids[limit], answer.findUnverifiedTags(), answer.findUnknownTags())
-                : new UsersResponse(ids, null, answer.findUnverifiedTags(), answer.findUnknownTags());
+                ? new UsersResponse(Arrays.copyOf(ids, limit), ids[limit], answer.findUnverifiedTags())
+                : new UsersResponse(ids, null, answer.findUnverifiedTags());
     }
 }

@@ -6,7 +6,6 @@ import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.Write;
 import io.orthant.server.replica.tags.TagStep;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,22 +17,12 @@ final class WritePart {
     /** One transmission of a part. */
     record Attempt(long id, WritePart part, String nodeId, boolean isRelayed, long sentNanos) {}
 
-    /** The next node on the way down the grid. */
-    enum NextHop {
-        ROOT,
-        ROW_RELAY,
-        LEADER
-    }
-
     final WriteRequest request;
     final IdInterval interval;
     final Operation operation;
 
-    NextHop nextHop = NextHop.LEADER;
-
-    /** The candidates for {@link #nextHop} that have not had this part; null before the first, and for a leader. */
-    @Nullable
-    List<String> untriedRelayNodeIds;
+    /** Whether the relay of the leader's cell should coordinate this part. */
+    boolean usesCellRelay;
 
     /** The attempt whose reply decides the next step. Earlier ones may still be acknowledged. */
     @Nullable

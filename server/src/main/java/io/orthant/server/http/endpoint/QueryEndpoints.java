@@ -51,8 +51,7 @@ public final class QueryEndpoints {
             long count,
             String version,
             List<PlanPart> parts,
-            @Nullable List<String> unverifiedTags,
-            @Nullable List<String> unknownTags) {}
+            @Nullable List<String> unverifiedTags) {}
 
     private record PlanPart(
             long fromId,
@@ -249,7 +248,6 @@ public final class QueryEndpoints {
                 plan.count(),
                 plan.version().toText(),
                 parts,
-                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags(),
-                plan.unknownTags().isEmpty() ? null : plan.unknownTags());
+                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags());
     }
 }

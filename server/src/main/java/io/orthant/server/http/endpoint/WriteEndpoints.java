@@ -2,6 +2,7 @@ package io.orthant.server.http.endpoint;
 
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -104,7 +105,9 @@ public final class WriteEndpoints {
         String tag = request.getParameters().require(Fields.TAG);
         String expression = request.getParameters().require(Fields.EXPRESSION);
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
-        return tagOperations.saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request));
+        return tagOperations
+                .saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request))
+                .thenApply(count -> new CountResponse(count, null));
     }
 
     private CompletableFuture<?> importBody(Request request) {

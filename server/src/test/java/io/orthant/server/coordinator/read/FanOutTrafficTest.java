@@ -3,7 +3,7 @@ package io.orthant.server.coordinator.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.coordinator.scatter.FanOut;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.simulated.*;

@@ -16,7 +16,7 @@ import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
-import io.orthant.server.coordinator.scatter.FanOut;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.simulated.*;
@@ -77,7 +77,7 @@ class QueryResultsTest {
             String expression = "a AND NOT b AND NOT 'only last'";
 
             assertThat(simulation.awaitResult(queries.count(expression, options)))
-                    .isEqualTo(new CountResponse(audience.length, null, null));
+                    .isEqualTo(new CountResponse(audience.length, null));
             assertThat(simulation
                             .awaitResult(queries.countAll(List.of("a", "a AND b"), options))
                             .counts())
@@ -171,12 +171,11 @@ class QueryResultsTest {
         cluster.awaitError(
                 queries.computeBreakdown("ALL", TagSelection.ofTags(List.of("x")), EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         assertThat(simulation.awaitResult(queries.count("churned OR ANY(ch*) OR ANY(\"\"*)", firstRange)))
-                .isEqualTo(new CountResponse(0, null, null));
-        assertThat(simulation.awaitResult(queries.count("NOT x", new ReadOptions(IdInterval.ALL, true, 5_000))))
-                .isEqualTo(new CountResponse(1, null, List.of("x")));
-        assertThat(simulation.awaitResult(
-                        queries.count("churned OR ANY(x*)", new ReadOptions(firstRange.interval(), true, 5_000))))
-                .isEqualTo(new CountResponse(0, null, List.of("x*")));
+                .isEqualTo(new CountResponse(0, null));
+        assertThat(simulation
+                        .awaitResult(queries.count("NOT x", new ReadOptions(IdInterval.ALL, true, 5_000)))
+                        .count())
+                .isOne();
     }
 
     @ParameterizedTest
@@ -198,10 +197,7 @@ class QueryResultsTest {
                 .containsExactly(new FailedRange(RANGE_SIZE, 2 * RANGE_SIZE, null));
         ReadOptions firstRange = new ReadOptions(new IdInterval(0, RANGE_SIZE - 1), false, 100);
         assertThat(simulation.awaitResult(queries.count("a OR b OR c", firstRange)))
-                .isEqualTo(new CountResponse(1, List.of("b"), null));
-        assertThat(simulation.awaitResult(
-                        queries.count("a OR b OR c", new ReadOptions(firstRange.interval(), true, 100))))
-                .isEqualTo(new CountResponse(1, null, List.of("b")));
+                .isEqualTo(new CountResponse(1, List.of("b")));
 
         if (isKilled) {
             cluster.restartNode(faultyNodes.getFirst());
@@ -304,7 +300,7 @@ class QueryResultsTest {
                     assertThat(simulation.awaitResult(
                                     queries.computeBreakdown("'" + audience + "'", selection, EVERYWHERE)))
                             .as("%s of %s", selection, audience)
-                            .isEqualTo(new BreakdownResponse(model.get(audience).size(), expected, null, null));
+                            .isEqualTo(new BreakdownResponse(model.get(audience).size(), expected, null));
                 }
             }
         }

@@ -11,7 +11,6 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +165,37 @@ class WriteCoordinatorTest {
     }
 
     @Test
+    void nodeThatIsFullOfItsOwnRequestsStillRelays() {
+        startCluster(1, true);
+        cluster.getRange(0).isBusy = true;
+        entry = cluster.coordinators.get("n3");
+        int requestCount = 0;
+        while (!addUsers(new WriteOptions("p" + requestCount, 1, DEFAULT.timeout()), 1)
+                .isDone()) {
+            requestCount++;
+        }
+        entry = cluster.coordinators.get("n8");
+        // The relayed part is larger than the remainder of the budget of n3.
+        long[] userIds =
+                LongStream.range(0, 16_384).map(index -> TARGET_ID + 64 * index).toArray();
+        List<WriteResult> relayResults = new ArrayList<>();
+        simulation.getNetwork().setObserver((_, _, _, message, _) -> {
+            if (message instanceof WriteMessages.WriteReplies frame
+                    && frame.replies().getFirst() instanceof WriteMessages.RelayReply reply
+                    && reply.result().failures().stream()
+                            .noneMatch(failure -> failure.interval().contains(1))) {
+                relayResults.add(reply.result());
+            }
+        });
+
+        simulation.awaitResult(addUsers(DEFAULT, userIds));
+
+        assertThat(relayResults)
+                .isNotEmpty()
+                .allMatch(result -> result.failures().isEmpty());
+    }
+
+    @Test
     void pausedRelayDelaysOneRequestBriefly() {
         startCluster(1, true);
         cluster.machines.get("n3").findProcess().pause();
@@ -254,7 +285,7 @@ class WriteCoordinatorTest {
     }
 
     private void startCluster(long seed, boolean usesRelays) {
-        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? FanOut.ALWAYS_GRID : FanOut.DEFAULT);
+        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? 1 : Integer.MAX_VALUE);
         simulation = cluster.simulation;
         entry = cluster.coordinators.get("n8");
     }

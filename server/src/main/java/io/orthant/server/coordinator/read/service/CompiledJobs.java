@@ -109,7 +109,10 @@ final class CompiledJobs {
             for (Operand operand : compiled.getCheckedOperands()) {
                 boolean isSkipped =
                         isFoundByOperand[operandIndex] && compiled.job().kind() != Job.Kind.CHECK_TAGS;
-                if (!isSkipped && operand.existsIn(version)) {
+                if (!isSkipped
+                        && (operand.isPrefix()
+                                ? version.hasTagWithPrefix(operand.name())
+                                : version.hasTag(operand.name()))) {
                     isFoundByOperand[operandIndex] = true;
                 } else {
                     missingOperands.set(operandIndex);

@@ -1,6 +1,5 @@
 package io.orthant.server.coordinator.read.service;
 
-import io.orthant.bitmap.expression.Expression;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
@@ -31,10 +30,10 @@ final class DigestBuilder {
     static OperationDigest computeDigest(CompiledJob compiled, TagVersions versions) {
         DigestBuilder builder = new DigestBuilder(compiled.job(), versions);
         for (Operand operand : compiled.operands()) {
-            if (operand.term() instanceof Expression.Pattern pattern) {
-                versions.forEachRecord(pattern.prefix(), builder::addOperation);
+            if (operand.isPrefix()) {
+                versions.forEachRecord(operand.name(), builder::addOperation);
             } else {
-                builder.addOperation(operand.getName(), versions.getOperationId(operand.getName()));
+                builder.addOperation(operand.name(), versions.getOperationId(operand.name()));
             }
         }
         String listedPrefix = compiled.job().listedPrefix();
