@@ -54,7 +54,7 @@ Rules L and F, the tiling, and the checks of tag versions and restores do not ch
 
 ## A draft in the simulator
 
-An unmerged draft (commit 2ccad92) took the coordinator from 10,009 to 9,029 lines. It lacks the reported backlog, the two classes of
+An unmerged draft (commit d4eec0f) took the coordinator from 10,009 to 9,029 lines. It lacks the reported backlog, the two classes of
 batches, stage timers, and a reduction of breakdowns along the grid. In one run it passed 104 of 109 simulated tests of the coordinator,
 including all of `CountsUnderFaultsTest`, `StalledDelegateTest` and `WriteCoordinatorTest`. The seeded simulation and the fault tests on real
 processes were not run.
