@@ -331,7 +331,7 @@ paths:
               allOf: [{ $ref: "#/components/schemas/WriteFields" }]
               required: [user_ids]
               properties:
-                user_ids: { type: array, maxItems: 1000000, items: { $ref: "#/components/schemas/Id" } }
+                user_ids: { type: array, maxItems: 1000000, items: { $ref: "#/components/schemas/UserId" } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
@@ -387,9 +387,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [cluster_id]
+                required: [cluster_id, id_type]
                 properties:
                   cluster_id: { type: string, description: New after each founding. }
+                  id_type: { $ref: "#/components/schemas/IdType" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/init:
@@ -407,6 +408,7 @@ paths:
               required: [node_count]
               properties:
                 node_count: { type: integer, minimum: 1 }
+                id_type: { $ref: "#/components/schemas/IdType", default: integer }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
@@ -760,10 +762,19 @@ components:
 
   schemas:
     Id:
-      description: An integer in [0, 2^63). Responses use strings if the request sets `ids_as_strings`.
+      description: An integer ID, or the position of a string ID, in [0, 2^63). Responses use strings if the request sets `ids_as_strings`.
       oneOf:
         - { type: integer, format: int64, minimum: 0 }
         - { type: string, pattern: "^[0-9]+$" }
+    IdType:
+      enum: [integer, string]
+    UserId:
+      description: >-
+        With `id_type` integer, an `Id`. With `id_type` string, 1 to 256 bytes of UTF-8 without control characters or a
+        space at either end; an integer stands for its decimal text.
+      oneOf:
+        - { type: integer }
+        - { type: string, minLength: 1, maxLength: 256 }
     OptionalId:
       oneOf: [{ $ref: "#/components/schemas/Id" }, { type: "null" }]
     Tag:
@@ -771,7 +782,7 @@ components:
       type: string
     Expression:
       type: string
-      examples: ['("bought shoes" AND visited:2027-03) AND NOT churned']
+      examples: ['("bought shoes" AND visited:2027-03) AND NOT churned', 'ANY(age:25 TO age:34) AND SAMPLE(0, 10, "spring-test")']
     Timeout:
       description: In milliseconds. The default is 5,000, and 60,000 for imports and admin operations.
       type: integer
@@ -780,6 +791,10 @@ components:
     Role: { enum: [count, export, write, admin] }
     Size: { type: integer, format: int64, minimum: 0 }
     Names: { type: array, items: { type: string } }
+    UnknownTags:
+      description: With `allow_unknown_tags`, the tags, patterns and tag ranges that were read as empty. Omitted if there are none.
+      type: array
+      items: { type: string }
     UnverifiedTags:
       description: Tags that are empty in the queried interval, and that only unavailable ranges outside it might know.
       type: array
@@ -809,7 +824,7 @@ components:
       properties:
         op: { enum: [add, remove] }
         tag: { $ref: "#/components/schemas/Tag" }
-        user_ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        user_ids: { type: array, items: { $ref: "#/components/schemas/UserId" } }
     UpdateCount:
       type: object
       required: [update_count]
@@ -830,18 +845,21 @@ components:
       properties:
         count: { $ref: "#/components/schemas/Size" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Counts:
       type: object
       required: [counts]
       properties:
         counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Overlap:
       type: object
       required: [counts]
       properties:
         counts: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Size" } } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     TagCount:
       type: object
       required: [tag, count]
@@ -855,6 +873,7 @@ components:
         count: { $ref: "#/components/schemas/Size" }
         tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Tags:
       type: object
       required: [tags, next_tag]
@@ -865,9 +884,10 @@ components:
       type: object
       required: [user_ids, next_id]
       properties:
-        user_ids: { type: array, items: { $ref: "#/components/schemas/Id" } }
+        user_ids: { type: array, items: { $ref: "#/components/schemas/UserId" } }
         next_id: { $ref: "#/components/schemas/OptionalId" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     ExportPart:
       type: object
       required: [from_id, to_id, count, urls]
@@ -883,7 +903,9 @@ components:
         version: { type: string, description: Opaque. Pass it to `/v1/export`. }
         count: { $ref: "#/components/schemas/Size" }
         parts: { type: array, items: { $ref: "#/components/schemas/ExportPart" } }
+        id_type: { $ref: "#/components/schemas/IdType" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
     Range:
       type: object
       required: [range_id, from_id, to_id, replicas, leader, in_sync_replicas, learners, stored_bytes, updates_per_second, evaluation_cores]

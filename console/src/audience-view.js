@@ -22,7 +22,8 @@ const CHART_DELAY_MILLIS = 300;
 /** Keeps the count current while updates stream in. */
 const REFRESH_MILLIS = 3000;
 
-const HINT = "Combine tags with AND, OR, NOT, XOR, ANY(prefix*) and AT_LEAST(k, …). Ctrl+Space lists tags.";
+const HINT =
+  "Combine tags with AND, OR, NOT, XOR, ANY(prefix*), ANY(first TO last), AT_LEAST(k, …) and SAMPLE(0, 10, salt). Ctrl+Space lists tags.";
 
 export class AudienceView {
   #editor = new Editor((isFinal) => this.#handleEdit(isFinal ? 0 : COUNT_DELAY_MILLIS));

@@ -3,6 +3,7 @@
 import { getJson } from "./api.js";
 import { createElement, createTable, describeError, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
+import { hasStringIds } from "./id-type.js";
 import { LatestTask } from "./latest-task.js";
 import { createRangeMap, formatBounds, formatMetricSum, getReplicaState, METRIC_FORMATS } from "./range-map.js";
 
@@ -138,5 +139,6 @@ function createRangeTable(ranges) {
       ...Object.keys(METRIC_FORMATS).map((metric) => formatMetricSum(/** @type {Metric} */ (metric), [range])),
     ];
   });
-  return createTable("data-table", ["Range", "User IDs", "Replicas", "Stored", "Updates", "Query CPU"], rows);
+  const boundsHeader = hasStringIds() ? "Positions" : "User IDs";
+  return createTable("data-table", ["Range", boundsHeader, "Replicas", "Stored", "Updates", "Query CPU"], rows);
 }

@@ -9,7 +9,13 @@ import { endsWithOperand, quoteTag, splitTokens } from "./syntax.js";
 /** @typedef {{ text: string, detail: string, start: number, end: number }} Completion */
 
 const OPERATORS = { "AND ": "in both", "AND NOT ": "except", "OR ": "in either", "XOR ": "in exactly one" };
-const FUNCTIONS = { "NOT ": "all other users", ALL: "all known users", "ANY(": "union", "AT_LEAST(": "in k or more" };
+const FUNCTIONS = {
+  "NOT ": "all other users",
+  ALL: "all known users",
+  "ANY(": "union",
+  "AT_LEAST(": "in k or more",
+  "SAMPLE(": "from, to percent, salt",
+};
 const MAX_TAG_COUNT = 8;
 
 /** Shorter than the gap between keystrokes that a person notices. */

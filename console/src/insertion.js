@@ -12,7 +12,7 @@ import { endsWithOperand, quoteTag, splitTokens } from "./syntax.js";
  * @param {string} tag
  */
 export function planInsertion(expression, selectionStart, selectionEnd, tag) {
-  const tokens = splitTokens(expression).filter(({ kind }) => kind !== "space");
+  const tokens = joinOperandTokens(splitTokens(expression).filter(({ kind }) => kind !== "space"));
   const findTokenAround = (/** @type {number} */ index) =>
     tokens.find(({ start, end }) => start < index && index < end);
   let start = findTokenAround(selectionStart)?.start ?? selectionStart;
@@ -31,6 +31,32 @@ export function planInsertion(expression, selectionStart, selectionEnd, tag) {
   ].join("");
   const leadingSpace = /[^\s(]$/.test(before) && !text.startsWith(",") ? " " : "";
   return { text: leadingSpace + text + (/^[^\s),]/.test(after) ? " " : ""), start, end };
+}
+
+/**
+ * Makes one token of each tag range and each sample, so that no tag is inserted inside them.
+ * @param {Token[]} tokens
+ */
+function joinOperandTokens(tokens) {
+  /** @type {Token[]} */
+  const joined = [];
+  /** @type {string | undefined} */
+  let openKeyword;
+  for (const token of tokens) {
+    const keyword = token.kind === "keyword" ? token.text.toLowerCase() : undefined;
+    const previous = joined.at(-1);
+    if (previous !== undefined && (openKeyword !== undefined || keyword === "to")) {
+      previous.end = token.end;
+    } else {
+      joined.push(token);
+    }
+    if (keyword === "to" || keyword === "sample") {
+      openKeyword = keyword;
+    } else if (openKeyword === "to" || token.text === ")") {
+      openKeyword = undefined;
+    }
+  }
+  return joined;
 }
 
 /**

@@ -3,6 +3,7 @@
 import { AudienceView } from "./audience-view.js";
 import { ClusterView } from "./cluster-view.js";
 import { getElement } from "./dom.js";
+import { cancelIdTypeLoad, loadIdType } from "./id-type.js";
 import { formatFragment, readLinkState } from "./link-state.js";
 import { startSession } from "./session.js";
 
@@ -38,5 +39,10 @@ window.addEventListener("hashchange", showView);
 
 startSession((newRoles) => {
   roles = newRoles;
+  if (roles === null) {
+    cancelIdTypeLoad();
+  } else {
+    loadIdType();
+  }
   showView();
 });

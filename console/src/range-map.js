@@ -2,6 +2,7 @@
 
 import { createElement, setVariables } from "./dom.js";
 import { computeShare, formatBytes, formatCompact, formatCount, formatDecimal } from "./format.js";
+import { hasStringIds } from "./id-type.js";
 
 /**
  * @typedef {object} RangeStatus
@@ -118,7 +119,7 @@ export function createRangeMap(ranges, nodeIds, metric) {
     },
     createLabel(loads.length === 0 ? "unknown" : METRIC_FORMATS[metric](maxLoad)),
     loadTrack,
-    createLabel("User ID"),
+    createLabel(hasStringIds() ? "Position" : "User ID"),
     axis,
     ...[...tracks].flatMap(([nodeId, track]) => [createLabel(nodeId), track]),
   );

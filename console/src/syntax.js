@@ -39,7 +39,27 @@ export function splitTokens(text) {
     }
     tokens.push({ kind, text: tokenText, start: match.index, end: match.index + tokenText.length, name: name ?? "" });
   }
+  classifyByContext(tokens.filter((token) => token.kind !== "space"));
   return tokens;
+}
+
+/**
+ * Marks TO and SAMPLE, which are keywords only where no tag could stand, and the arguments of SAMPLE, which are not tags.
+ * @param {Token[]} tokens
+ */
+function classifyByContext(tokens) {
+  let isInSample = false;
+  for (const [index, token] of tokens.entries()) {
+    if (isInSample) {
+      token.kind = token.kind === "tag" ? "number" : token.kind;
+      isInSample = token.text !== ")";
+    } else if (/^sample$/i.test(token.text) && tokens[index + 1]?.text === "(") {
+      token.kind = "keyword";
+      isInSample = true;
+    } else if (/^to$/i.test(token.text) && tokens[index - 1]?.kind === "tag") {
+      token.kind = "keyword";
+    }
+  }
 }
 
 /**
@@ -55,9 +75,19 @@ export function quoteTag(name) {
  * @param {string} expression
  */
 export function listOperands(expression) {
-  const operands = splitTokens(expression)
-    .filter((token) => token.kind === "tag" || token.kind === "pattern")
-    .map((token) => (token.kind === "tag" ? quoteTag(token.name) : `ANY(${token.text})`));
+  const tokens = splitTokens(expression).filter((token) => token.kind !== "space");
+  const isRangeKeyword = (/** @type {Token | undefined} */ token) =>
+    token?.kind === "keyword" && /^to$/i.test(token.text);
+  const operands = tokens.flatMap((token, index) => {
+    if (isRangeKeyword(token)) {
+      return `ANY(${tokens[index - 1]?.text} TO ${tokens[index + 1]?.text ?? ""})`;
+    }
+    if (token.kind === "pattern") {
+      return `ANY(${token.text})`;
+    }
+    const isRangeEnd = isRangeKeyword(tokens[index - 1]) || isRangeKeyword(tokens[index + 1]);
+    return token.kind === "tag" && !isRangeEnd ? quoteTag(token.name) : [];
+  });
   return [...new Set(operands)];
 }
 

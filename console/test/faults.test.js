@@ -4,13 +4,27 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import {
   openPage,
+  readAdminToken,
   runOrthant,
   selectUsers,
   signalNode,
   startStoppedNodes,
+  submitToken,
   USER_COUNT,
   waitForCount,
 } from "./fixture.js";
+
+test("offers no Roaring export for string IDs, even if the first request for the ID type fails", async () => {
+  const page = await openPage("#expression=churned", null);
+  let requestCount = 0;
+  await page.route(/v1\/cluster/, (route) =>
+    requestCount++ === 0 ? route.abort() : route.fulfill({ json: { cluster_id: "1", id_type: "string" } }),
+  );
+  await submitToken(page, readAdminToken());
+  await page.locator("#export-format [value=roaring64]").waitFor({ state: "detached" });
+  await page.locator("#cluster-link").click();
+  await page.getByText("Positions", { exact: true }).waitFor({ state: "attached" });
+});
 
 test("disables Cancel and Escape until a slow save has ended", async () => {
   const page = await openPage("#expression=churned");

@@ -269,7 +269,7 @@ class ApiCheck:
         for excess in (0, 1):
             user_ids = list(range(self.bound, self.bound + 1_000_000 + excess))
             requests: list[tuple[str, dict[str, object]]] = [
-                ("/v1/count", {"expression": " OR ".join([tag] * (1024 + excess))}),
+                ("/v1/count", {"expression": " OR ".join([tag] * (10_000 + excess))}),
                 ("/v1/count", {"expression": "(" * (64 + excess) + tag + ")" * (64 + excess)}),
                 ("/v1/counts", {"expressions": [tag] * (1024 + excess)}),
                 ("/v1/overlap", {"expressions": [tag] * (64 + excess)}),

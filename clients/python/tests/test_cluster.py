@@ -1,6 +1,7 @@
 """Runs the client against three node processes with TLS and tokens."""
 
 import gzip
+import hashlib
 import json
 import multiprocessing
 import os
@@ -53,6 +54,31 @@ def find_free_ports(port_count: int) -> int:
 
 def run_command(*arguments: object) -> None:
     subprocess.run([LAUNCHER, *map(str, arguments)], check=True)
+
+
+def test_string_ids(tmp_path: Path) -> None:
+    port = find_free_ports(2)
+    location = ["--data-dir", tmp_path / "cluster"]
+    run_command("cluster", "start", "--id-type", "string", "--nodes", 1, "--base-port", port, "--heap=256m", *location)
+    try:
+        with Client(f"http://127.0.0.1:{port}") as client:
+            assert client.get_id_type() == "string"
+            client.add_users("a", ["007", 7, -42, "größe", "a\u2028b", "removed", "deleted"])
+            client.remove_users("a", ["removed"])
+            client.delete_users(["deleted"])
+            with pytest.raises(TypeError, match="must be a list"):
+                client.delete_users("007")
+            # The documented position: the first 8 bytes of SHA-256 without the top bit.
+            expected = sorted(
+                ["007", "7", "-42", "größe", "a\u2028b"],
+                key=lambda text: int(hashlib.sha256(text.encode()).hexdigest()[:16], 16) % 2**63,
+            )
+            assert client.list_users("a").user_ids == expected
+            client.export_users("a", tmp_path / "a.txt")
+            client.import_file(tmp_path / "a.txt", tag="copy", format="ids")
+            assert list(client.iterate_users("copy")) == expected
+    finally:
+        run_command("cluster", "stop", *location)
 
 
 @pytest.fixture(scope="module")
@@ -165,7 +191,8 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     client.delete_users([first_id + 1])
     assert client.list_users(ALL & tag("copy")).user_ids == [first_id + 2]
     client.drop_tag("copy")
-    assert client.count("copy", allow_unknown_tags=True) == 0
+    with pytest.warns(orthant.UnknownTagsWarning, match="copy"):
+        assert client.count("copy", allow_unknown_tags=True) == 0
 
 
 def test_import_names_ignored_columns_and_refuses_an_empty_replace(client: Client, tmp_path: Path) -> None:

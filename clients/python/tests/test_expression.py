@@ -3,7 +3,7 @@ import operator
 
 import pytest
 
-from orthant import ALL, Expression, any_of, at_least, prefix, tag
+from orthant import ALL, Expression, any_of, at_least, prefix, sample, tag, tag_range
 
 a, b, c = tag("a"), tag("b"), tag("c")
 
@@ -16,6 +16,8 @@ a, b, c = tag("a"), tag("b"), tag("c")
         ((a | b) & ~c, '("a" OR "b") AND NOT "c"'),
         (a ^ (b | c), '"a" XOR ("b" OR "c")'),
         (ALL & Expression("a OR b"), "ALL AND (a OR b)"),
+        (any_of(tag_range("age:8", "age:34")), 'ANY("age:8" TO "age:34")'),
+        (~sample(0.0001, 0.1 + 0.2, "s"), 'NOT SAMPLE(0.0001, 0.3, "s")'),
         (at_least(2, a | b, any_of(prefix("x y"))), 'AT_LEAST(2, "a" OR "b", ANY("x y"*))'),
         (tag('say "\\" OR x'), '"say \\"\\\\\\" OR x"'),
     ],

@@ -22,9 +22,10 @@ from .errors import (
     TransportError,
     UnauthenticatedError,
     UnknownTagError,
+    UnknownTagsWarning,
     UnverifiedTagsWarning,
 )
-from .expression import ALL, Expression, Prefix, any_of, at_least, prefix, tag
+from .expression import ALL, Expression, Prefix, TagRange, any_of, at_least, prefix, sample, tag, tag_range
 from .results import Breakdown, Overlap, Update, UserPage
 
 __all__ = [
@@ -46,14 +47,18 @@ __all__ = [
     "RangeUnavailableError",
     "RequestTimeoutError",
     "TagIncompleteError",
+    "TagRange",
     "TransportError",
     "UnauthenticatedError",
     "UnknownTagError",
+    "UnknownTagsWarning",
     "UnverifiedTagsWarning",
     "Update",
     "UserPage",
     "any_of",
     "at_least",
     "prefix",
+    "sample",
     "tag",
+    "tag_range",
 ]

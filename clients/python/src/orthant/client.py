@@ -21,12 +21,12 @@ from urllib.parse import urlencode
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._producers import get_producer_pool
-from .errors import ConflictError, IgnoredColumnsWarning, TagIncompleteError, UnverifiedTagsWarning
+from .errors import ConflictError, IgnoredColumnsWarning, TagIncompleteError, UnknownTagsWarning, UnverifiedTagsWarning
 from .expression import Expression
 from .results import Breakdown, Overlap, Update, UserPage
 
-# A tenth of the limit of one request.
-_IDS_PER_REQUEST = 100_000
+# Fits one request even with the longest string IDs.
+_IDS_PER_REQUEST = 50_000
 _TAGS_PER_PAGE = 10_000
 # A write attempt ends after this time, and the next one goes through another node.
 _WRITE_ATTEMPT_SECONDS = 5.0
@@ -146,6 +146,11 @@ class Client:
         response = self._query("/v1/breakdown", Kind.SCAN, expression=str(expression), **fields)
         return Breakdown(response["count"], {item["tag"]: item["count"] for item in response["tags"]})
 
+    def get_id_type(self) -> Literal["integer", "string"]:
+        """Return the type of the cluster's user IDs."""
+        cluster = self._send(Request(Kind.SCAN, "/v1/cluster", None, self._timeout))
+        return "string" if cluster["id_type"] == "string" else "integer"
+
     def list_tags(self, prefix: str = "") -> dict[str, int]:
         """Return the size of every tag that starts with ``prefix``, by name."""
         parameters = {"prefix": prefix, "limit": _TAGS_PER_PAGE, "timeout_ms": _to_millis(self._timeout)}
@@ -178,10 +183,14 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
-    ) -> Iterator[int]:
-        """Stream all matching IDs in ascending order, in bounded memory. A failure raises; it never ends early."""
+    ) -> Iterator[Any]:
+        """Stream all matching IDs in the order of ``list_users``, in bounded memory.
+
+        They are ``int`` or ``str``, as the cluster's ID type decides. A failure raises; it never ends early.
+        """
         parts = self._fetch_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags))
-        return itertools.chain.from_iterable(map(int, part) for part in parts)
+        lines = itertools.chain.from_iterable(parts)
+        return (line[:-1].decode() for line in lines) if self.get_id_type() == "string" else map(int, lines)
 
     def export_users(
         self,
@@ -202,11 +211,11 @@ class Client:
             self._write_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags), partial_file)
             partial_file.replace(target)
 
-    def add_users(self, tag: str, user_ids: Iterable[SupportsIndex]) -> int:
+    def add_users(self, tag: str, user_ids: Iterable[SupportsIndex | str]) -> int:
         """Add any number of users to a tag, creating it. Return the number of IDs once they are durable."""
         return sum(self.apply_updates([Update("add", tag, batch)]) for batch in _split_ids(user_ids))
 
-    def remove_users(self, tag: str, user_ids: Iterable[SupportsIndex]) -> int:
+    def remove_users(self, tag: str, user_ids: Iterable[SupportsIndex | str]) -> int:
         """Remove any number of users from a tag. Return the number of IDs once the removal is durable."""
         return sum(self.apply_updates([Update("remove", tag, batch)]) for batch in _split_ids(user_ids))
 
@@ -267,7 +276,7 @@ class Client:
         """Delete a tag. Its users stay known."""
         self._write("/v1/tags/drop", Kind.BULK_WRITE, tag=tag)
 
-    def delete_users(self, user_ids: Iterable[SupportsIndex]) -> None:
+    def delete_users(self, user_ids: Iterable[SupportsIndex | str]) -> None:
         """Remove users from every tag and from ``ALL``."""
         for batch in _split_ids(user_ids):
             self._write("/v1/users/delete", Kind.BULK_WRITE, user_ids=batch)
@@ -326,6 +335,8 @@ class Client:
 
     def _query(self, path: str, kind: Kind, **fields: Any) -> Any:
         response = self._send(Request(kind, path, _encode_body(self._timeout, **fields), self._timeout))
+        if unknown_tags := response.get("unknown_tags"):
+            warnings.warn(f"the unknown tags {unknown_tags} were read as empty", UnknownTagsWarning, stacklevel=3)
         if unverified_tags := response.get("unverified_tags"):
             message = f"no reachable range knows the tags {unverified_tags}, so they were read as empty"
             warnings.warn(message, UnverifiedTagsWarning, stacklevel=3)
@@ -360,17 +371,24 @@ def _list_texts(items: Iterable[Expression | str]) -> list[str]:
     return [str(item) for item in items]
 
 
-def _list_ids(user_ids: Iterable[SupportsIndex]) -> list[int]:
+def _iterate_ids(user_ids: Iterable[SupportsIndex | str]) -> Iterator[SupportsIndex | str]:
+    """Refuse a single string, whose characters would read as users."""
+    if isinstance(user_ids, (str, bytes)):
+        raise TypeError(f"user_ids must be a list, but is the string {user_ids!r}")
+    return iter(user_ids)
+
+
+def _list_ids(user_ids: Iterable[SupportsIndex | str]) -> list[int | str]:
     """Refuse floats, which round IDs above 2^53, and a boolean mask, which would read as the users 0 and 1."""
-    values = list(user_ids)
+    values = list(_iterate_ids(user_ids))
     if bool in set(map(type, values)):
-        raise TypeError("user_ids must be integers, but contains a bool")
-    return list(map(operator.index, values))
+        raise TypeError("user_ids must be integers or strings, but contains a bool")
+    return [value if isinstance(value, str) else operator.index(value) for value in values]
 
 
-def _split_ids(user_ids: Iterable[SupportsIndex]) -> Iterator[list[int]]:
+def _split_ids(user_ids: Iterable[SupportsIndex | str]) -> Iterator[list[int | str]]:
     """Yield at least one batch, since an add without IDs still creates its tag."""
-    remaining = iter(user_ids)
+    remaining = _iterate_ids(user_ids)
     yield _list_ids(itertools.islice(remaining, _IDS_PER_REQUEST))
     while batch := _list_ids(itertools.islice(remaining, _IDS_PER_REQUEST)):
         yield batch

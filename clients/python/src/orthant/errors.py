@@ -101,6 +101,10 @@ class IgnoredColumnsWarning(UserWarning):
         return f"the import ignored the columns {self.columns}"
 
 
+class UnknownTagsWarning(UserWarning):
+    """A query read unknown tags as empty, because it allows them."""
+
+
 class UnverifiedTagsWarning(UserWarning):
     """A query read tags as empty that only unreachable ranges might know."""
 

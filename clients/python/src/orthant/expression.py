@@ -67,6 +67,17 @@ class Prefix:
         return f"{_quote_name(self.text)}*"
 
 
+@dataclass(frozen=True)
+class TagRange:
+    """Stands for every tag from ``first`` through ``last``, wherever a :class:`Prefix` may."""
+
+    first: str
+    last: str
+
+    def __str__(self) -> str:
+        return f"{_quote_name(self.first)} TO {_quote_name(self.last)}"
+
+
 ALL = Expression("ALL", _Precedence.OPERAND)
 """Every known user."""
 
@@ -81,18 +92,31 @@ def prefix(text: str) -> Prefix:
     return Prefix(text)
 
 
-def any_of(*arguments: Expression | Prefix) -> Expression:
+def tag_range(first: str, last: str) -> TagRange:
+    """Return a pattern for the tags between two names, inclusive. Runs of digits compare as numbers."""
+    return TagRange(first, last)
+
+
+def sample(from_percent: float, to_percent: float, salt: str) -> Expression:
+    """Return the known users whose hash of ID and ``salt`` lies in ``[from_percent, to_percent)``."""
+    # Ten digits drop the rounding error of a sum such as 0.1 + 0.2.
+    return Expression(f"SAMPLE({from_percent:.10g}, {to_percent:.10g}, {_quote_name(salt)})", _Precedence.OPERAND)
+
+
+def any_of(*arguments: Expression | Prefix | TagRange) -> Expression:
     """Return the union of the arguments."""
     return Expression(f"ANY({_join_arguments(arguments)})", _Precedence.OPERAND)
 
 
-def at_least(minimum: int, *arguments: Expression | Prefix) -> Expression:
+def at_least(minimum: int, *arguments: Expression | Prefix | TagRange) -> Expression:
     """Return the users that are in at least ``minimum`` of the arguments."""
     return Expression(f"AT_LEAST({operator.index(minimum)}, {_join_arguments(arguments)})", _Precedence.OPERAND)
 
 
-def _join_arguments(arguments: tuple[Expression | Prefix, ...]) -> str:
-    return ", ".join(str(item if isinstance(item, Prefix) else _require_expression(item)) for item in arguments)
+def _join_arguments(arguments: tuple[Expression | Prefix | TagRange, ...]) -> str:
+    return ", ".join(
+        str(item if isinstance(item, (Prefix, TagRange)) else _require_expression(item)) for item in arguments
+    )
 
 
 def _require_expression(value: object) -> Expression:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Literal, SupportsIndex
+from typing import TYPE_CHECKING, Any, Literal, SupportsIndex
 
 if TYPE_CHECKING:
     import pandas
@@ -16,14 +16,17 @@ class Update:
 
     op: Literal["add", "remove"]
     tag: str
-    user_ids: Iterable[SupportsIndex]
+    user_ids: Iterable[SupportsIndex | str]
 
 
 @dataclass(frozen=True)
 class UserPage:
-    """Ascending user IDs. Pass ``next_id`` as ``from_id`` for the next page; it is None on the last."""
+    """Ascending integer IDs, or string IDs by ascending position, as the cluster's ID type decides.
 
-    user_ids: list[int]
+    Pass ``next_id`` as ``from_id`` for the next page; it is None on the last.
+    """
+
+    user_ids: list[Any]
     next_id: int | None
 
 

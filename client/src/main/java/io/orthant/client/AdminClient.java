@@ -1,6 +1,7 @@
 package io.orthant.client;
 
 import io.orthant.client.api.CreatedToken;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.RevocationResponse;
 import io.orthant.client.api.StopSafety;
 import java.time.Duration;
@@ -28,8 +29,16 @@ public final class AdminClient {
     }
 
     /** Founds a cluster of {@code nodeCount} nodes. Send it to one node, once. */
+    public void initialize(int nodeCount, IdType idType) {
+        run("init", json -> {
+            json.writeNumberField("node_count", nodeCount);
+            json.writeStringField("id_type", idType.getWireName());
+        });
+    }
+
+    /** Founds a cluster of integer IDs. */
     public void initialize(int nodeCount) {
-        run("init", json -> json.writeNumberField("node_count", nodeCount));
+        initialize(nodeCount, IdType.INTEGER);
     }
 
     /** Makes {@code atId}, a multiple of 65,536, a range boundary. */

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
+import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
+import com.fasterxml.jackson.core.filter.TokenFilter;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.ExportFormat;
@@ -11,6 +14,7 @@ import io.orthant.client.api.Json;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.client.api.UpdateResponse;
+import io.orthant.client.api.UsersResponse;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -82,15 +86,25 @@ final class Bodies {
             json.writeStartObject();
             json.writeStringField("op", update.op() == Update.Op.ADD ? "add" : "remove");
             json.writeStringField("tag", update.tag());
-            writeUserIds(json, update.userIds());
+            writeUserIds(json, update.userIds(), update.stringIds());
             json.writeEndObject();
         }
         json.writeEndArray();
     }
 
     static void writeUserIds(JsonGenerator json, long[] userIds) throws IOException {
-        json.writeFieldName("user_ids");
-        json.writeArray(userIds, 0, userIds.length);
+        writeUserIds(json, userIds, List.of());
+    }
+
+    private static void writeUserIds(JsonGenerator json, long[] integerIds, List<String> stringIds) throws IOException {
+        json.writeArrayFieldStart("user_ids");
+        for (long userId : integerIds) {
+            json.writeNumber(userId);
+        }
+        for (String userId : stringIds) {
+            json.writeString(userId);
+        }
+        json.writeEndArray();
     }
 
     static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
@@ -137,13 +151,30 @@ final class Bodies {
                     && json.nextToken() == JsonToken.VALUE_NUMBER_INT) {
                 long count = json.getLongValue();
                 if (json.nextToken() == JsonToken.END_OBJECT) {
-                    return new CountResponse(count, null);
+                    return new CountResponse(count, null, null);
                 }
             }
         } catch (IOException e) {
             throw new OrthantException(ErrorCode.INTERNAL, "the response is not a count", e);
         }
         return parse(body, CountResponse.class);
+    }
+
+    /** Refuses string IDs, since the mapper would read the user "007" as 7. */
+    static UsersResponse parseIntegerUsers(byte[] body) {
+        try (JsonParser json = new FilteringParserDelegate(
+                FACTORY.createParser(body),
+                new JsonPointerBasedFilter("/user_ids/0"),
+                TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
+                false)) {
+            if (json.nextToken() == JsonToken.VALUE_STRING) {
+                throw new OrthantException(
+                        ErrorCode.INVALID_REQUEST, "the cluster has string IDs; call listStringUsers");
+            }
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.INTERNAL, "the response is not a page of users", e);
+        }
+        return parse(body, UsersResponse.class);
     }
 
     static long parseUpdateCount(byte[] body) {

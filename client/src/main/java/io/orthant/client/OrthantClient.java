@@ -3,10 +3,12 @@ package io.orthant.client;
 import static io.orthant.client.Dispatcher.await;
 
 import io.orthant.client.api.BreakdownResponse;
+import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.ImportResponse;
@@ -16,6 +18,7 @@ import io.orthant.client.api.OverlapResponse;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.RangeInfo;
 import io.orthant.client.api.RangesResponse;
+import io.orthant.client.api.StringUsersResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.Update;
@@ -141,7 +144,22 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<UsersResponse> listUsersAsync(String expression, int limit, QueryOptions query) {
-        return scan("/v1/users", query, UsersResponse.class, json -> {
+        return fetchUserPage(expression, limit, query).thenApplyAsync(Bodies::parseIntegerUsers);
+    }
+
+    /** As {@link #listUsers}, for string IDs. Integer IDs are returned as decimal text. */
+    public StringUsersResponse listStringUsers(String expression, int limit, QueryOptions query) {
+        return await(listStringUsersAsync(expression, limit, query));
+    }
+
+    public CompletableFuture<StringUsersResponse> listStringUsersAsync(
+            String expression, int limit, QueryOptions query) {
+        return fetchUserPage(expression, limit, query)
+                .thenApplyAsync(body -> Bodies.parse(body, StringUsersResponse.class));
+    }
+
+    private CompletableFuture<byte[]> fetchUserPage(String expression, int limit, QueryOptions query) {
+        return sendQuery("/v1/users", RequestKind.SCAN, query, json -> {
             json.writeStringField("expression", expression);
             json.writeNumberField("limit", limit);
         });
@@ -290,9 +308,25 @@ public final class OrthantClient implements AutoCloseable {
         await(deleteUsersAsync(userIds));
     }
 
+    public void deleteUsers(List<String> userIds) {
+        await(deleteUsersAsync(userIds));
+    }
+
+    public CompletableFuture<Void> deleteUsersAsync(List<String> userIds) {
+        return sendWrite(
+                        "/v1/users/delete",
+                        RequestKind.BULK_WRITE,
+                        json -> Bodies.writeStrings(json, "user_ids", userIds))
+                .thenAccept(body -> {});
+    }
+
     public CompletableFuture<Void> deleteUsersAsync(long... userIds) {
         return sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds))
                 .thenAccept(body -> {});
+    }
+
+    public IdType getIdType() {
+        return get("/v1/cluster", ClusterResponse.class).idType();
     }
 
     public List<RangeInfo> getRanges() {

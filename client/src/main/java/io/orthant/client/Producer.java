@@ -27,8 +27,9 @@ public final class Producer implements AutoCloseable {
     /** Under 20 MB with the longest tag names, far below the limits of a request. */
     static final int DEFAULT_MAX_BATCH_PAIRS = 50_000;
 
-    private static final int MAX_TAG_BYTES = 256;
-    private static final Pattern INVALID_TAG_PART = Pattern.compile("[\\p{Cc}\\p{Cs}]|^\\p{Z}|\\p{Z}$");
+    private static final int MAX_TEXT_BYTES = 256;
+    private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
+    private static final Pattern INVALID_TEXT_PART = Pattern.compile("[\\p{Cc}\\p{Cs}]|^\\p{Z}|\\p{Z}$");
 
     private final Function<List<Update>, CompletableFuture<?>> sender;
     private final int maxBatchPairs;
@@ -51,6 +52,14 @@ public final class Producer implements AutoCloseable {
         send(Update.Op.ADD, tag, userId);
     }
 
+    public void add(String tag, String userId) {
+        send(Update.Op.ADD, tag, userId);
+    }
+
+    public void remove(String tag, String userId) {
+        send(Update.Op.REMOVE, tag, userId);
+    }
+
     public void remove(String tag, long userId) {
         send(Update.Op.REMOVE, tag, userId);
     }
@@ -59,6 +68,7 @@ public final class Producer implements AutoCloseable {
         for (long userId : update.userIds()) {
             send(update.op(), update.tag(), userId);
         }
+        update.stringIds().forEach(userId -> send(update.op(), update.tag(), userId));
     }
 
     /** Waits until every earlier update is durable. */
@@ -83,23 +93,39 @@ public final class Producer implements AutoCloseable {
         if (userId < 0) {
             throw new IllegalArgumentException("userId must not be negative, but is " + userId);
         }
-        // A lane owns whole chunks, so a batch has long runs of IDs for each range that it touches.
-        lanes[(int) ((userId >>> 16) % lanes.length)].append(op, tag, userId);
+        selectLane(userId).append(op, tag, userId, null);
+    }
+
+    private void send(Update.Op op, String tag, String userId) {
+        checkText("userId", userId);
+        // "42" and 42 are one user, whose updates must share a lane.
+        long laneKey =
+                DIGITS.matcher(userId).matches() ? Long.parseUnsignedLong(userId) : (long) userId.hashCode() << 16;
+        selectLane(laneKey).append(op, tag, 0, userId);
+    }
+
+    /** A lane owns whole chunks, so a batch has long runs of IDs for each range that it touches. */
+    private Lane selectLane(long userId) {
+        return lanes[(int) ((userId >>> 16) % lanes.length)];
+    }
+
+    private static String normalizeTag(String tag) {
+        String normalized = Normalizer.normalize(tag, Normalizer.Form.NFC);
+        checkText("tag", normalized);
+        return normalized;
     }
 
     /** Refuses here what would make the server refuse the whole batch. */
-    private static String normalizeTag(String tag) {
-        String normalized = Normalizer.normalize(tag, Normalizer.Form.NFC);
-        int byteCount = normalized.getBytes(StandardCharsets.UTF_8).length;
-        if (byteCount == 0 || byteCount > MAX_TAG_BYTES) {
+    private static void checkText(String name, String text) {
+        int byteCount = text.getBytes(StandardCharsets.UTF_8).length;
+        if (byteCount == 0 || byteCount > MAX_TEXT_BYTES) {
             throw new IllegalArgumentException(
-                    "tag must have 1 to " + MAX_TAG_BYTES + " UTF-8 bytes, but has " + byteCount);
+                    name + " must have 1 to " + MAX_TEXT_BYTES + " UTF-8 bytes, but has " + byteCount);
         }
-        if (INVALID_TAG_PART.matcher(normalized).find()) {
+        if (INVALID_TEXT_PART.matcher(text).find()) {
             throw new IllegalArgumentException(
-                    "tag '" + tag + "' has a control character, an unpaired surrogate, or a space at an end");
+                    name + " '" + text + "' has a control character, an unpaired surrogate, or a space at an end");
         }
-        return normalized;
     }
 
     /** One request in flight, and the batch that fills meanwhile. An idle lane sends at once, so there is no timer. */
@@ -108,7 +134,7 @@ public final class Producer implements AutoCloseable {
         private CompletableFuture<Void> lastSent = CompletableFuture.completedFuture(null);
         private boolean isSending;
 
-        void append(Update.Op op, String tag, long userId) {
+        void append(Update.Op op, String tag, long userId, @Nullable String stringId) {
             synchronized (this) {
                 awaitSpace();
                 OrthantException earlier = failure;
@@ -119,7 +145,7 @@ public final class Producer implements AutoCloseable {
                 if (isClosed) {
                     throw new IllegalStateException("the producer is closed");
                 }
-                filling.append(op, tag, userId);
+                filling.append(op, tag, userId, stringId);
                 if (isSending) {
                     return;
                 }
@@ -178,12 +204,12 @@ public final class Producer implements AutoCloseable {
         final Map<String, TagPairs> pairsByTag = new HashMap<>();
         int pairCount;
 
-        void append(Update.Op op, String tag, long userId) {
+        void append(Update.Op op, String tag, long userId, @Nullable String stringId) {
             TagPairs pairs = pairsByTag.get(tag);
             if (pairs == null) {
                 pairs = pairsByTag.computeIfAbsent(normalizeTag(tag), name -> new TagPairs());
             }
-            pairs.append(op == Update.Op.ADD ? userId : ~userId);
+            pairs.append(op == Update.Op.ADD ? userId : ~userId, stringId);
             pairCount++;
         }
 
@@ -199,11 +225,22 @@ public final class Producer implements AutoCloseable {
         private long[] values = new long[2];
         private int size;
 
-        void append(long value) {
+        /** Empty until the first string ID. From then on it holds every ID as text, and only the signs of {@code values} count. */
+        private final List<String> texts = new ArrayList<>();
+
+        void append(long value, @Nullable String stringId) {
             if (size == values.length) {
                 values = Arrays.copyOf(values, 2 * size);
             }
             values[size++] = value;
+            if (stringId != null || !texts.isEmpty()) {
+                for (int index = texts.size(); index < size; index++) {
+                    texts.add(
+                            stringId != null && index == size - 1
+                                    ? stringId
+                                    : Long.toString(Math.max(values[index], ~values[index])));
+                }
+            }
         }
 
         void addUpdatesTo(String tag, List<Update> updates) {
@@ -213,8 +250,11 @@ public final class Producer implements AutoCloseable {
                 for (end = start; end < size && values[end] < 0 == isRemove; end++) {
                     values[end] = isRemove ? ~values[end] : values[end];
                 }
-                updates.add(new Update(
-                        isRemove ? Update.Op.REMOVE : Update.Op.ADD, tag, Arrays.copyOfRange(values, start, end)));
+                Update.Op op = isRemove ? Update.Op.REMOVE : Update.Op.ADD;
+                updates.add(
+                        texts.isEmpty()
+                                ? new Update(op, tag, Arrays.copyOfRange(values, start, end))
+                                : new Update(op, tag, texts.subList(start, end)));
             }
         }
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.QueryOptions;
@@ -67,7 +68,7 @@ class OrthantClientTest {
 
         CountResponse response = client.count("a OR b", new QueryOptions(5, 9L, true, Duration.ofSeconds(20)));
 
-        assertThat(response).isEqualTo(new CountResponse(3, List.of("b")));
+        assertThat(response).isEqualTo(new CountResponse(3, List.of("b"), null));
         assertThat(authorization).hasValue("Bearer secret");
         assertThat(Json.MAPPER.readTree(node.bodies.get(0))).isEqualTo(Json.MAPPER.readTree("""
                 {"expression": "a OR b", "from_id": 5, "to_id": 9, "allow_unknown_tags": true, "timeout_ms": 20000}"""));
@@ -291,7 +292,9 @@ class OrthantClientTest {
                 userIds.length,
                 List.of(new ExportPlan.Part(0, 65_536L, urls), new ExportPlan.Part(65_536, null, urls)),
                 List.of("b"),
-                "0");
+                null,
+                "0",
+                IdType.INTEGER);
         node.handler = (exchange, body) -> {
             if (exchange.getRequestURI().getPath().endsWith("plan")) {
                 StubNode.send(exchange, 200, Json.MAPPER.writeValueAsBytes(plan));
@@ -326,7 +329,9 @@ class OrthantClientTest {
                 2,
                 List.of(new ExportPlan.Part(0, 65_536L, List.of()), new ExportPlan.Part(65_536, null, List.of())),
                 null,
-                "7-8");
+                null,
+                "7-8",
+                IdType.INTEGER);
         AtomicInteger planCount = new AtomicInteger();
         StubNode node = startNode((exchange, body) -> {
             if (exchange.getRequestURI().getPath().endsWith("plan")) {
@@ -384,7 +389,7 @@ class OrthantClientTest {
         ByteArrayOutputStream bitmap = new ByteArrayOutputStream();
         Roaring64NavigableMap.bitmapOf(1, 70_000, 1L << 40).serializePortable(new DataOutputStream(bitmap));
         byte[] plan = Json.MAPPER.writeValueAsBytes(
-                new ExportPlan(3, List.of(new ExportPlan.Part(0, null, List.of())), null, "0"));
+                new ExportPlan(3, List.of(new ExportPlan.Part(0, null, List.of())), null, null, "0", IdType.INTEGER));
         StubNode node = startNode(null);
         OrthantClient client = connect(node);
         for (int byteCount = 0; byteCount < bitmap.size(); byteCount++) {

@@ -2,12 +2,15 @@ package io.orthant.benchmarks.load;
 
 import io.orthant.benchmarks.workload.DataGenerator;
 import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.IdKind;
 import io.orthant.client.BundleWriter;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -16,6 +19,8 @@ import org.roaringbitmap.RoaringBitmap;
 public final class DatasetLoader {
     /** About 35 MB: 2^18 users of the reference data. Smaller bundles spend a larger share on tag names. */
     private static final double MAX_BUNDLE_PAIRS = 16e6;
+
+    private static final int CSV_BODY_BYTES = 16 << 20;
 
     private static final long MAX_USER_COUNT = 1L << 32;
 
@@ -59,11 +64,15 @@ public final class DatasetLoader {
                 * IntStream.rangeClosed(1, dataset.tagCount())
                         .mapToDouble(dataset::getDensity)
                         .sum();
-        int bundleChunks = Integer.highestOneBit((int) Math.max(1, MAX_BUNDLE_PAIRS / pairsPerChunk));
+        int bundleChunks = dataset.idKind() != IdKind.DENSE
+                ? 1
+                : Integer.highestOneBit((int) Math.max(1, MAX_BUNDLE_PAIRS / pairsPerChunk));
         LongAdder pairCount = new LongAdder();
         ParallelTasks.forEachIndex(
                 "loader", threadCount, Math.ceilDiv(dataset.getChunkCount(), bundleChunks), index -> {
-                    if (group.ownsItem(index)) {
+                    if (group.ownsItem(index) && dataset.idKind() != IdKind.DENSE) {
+                        pairCount.add(importAsCsv(tagPrefix, index));
+                    } else if (group.ownsItem(index)) {
                         byte[] bundle = createBundle(tagPrefix, index * bundleChunks, (index + 1) * bundleChunks);
                         pairCount.add(Retries.callWithRetries(
                                 () -> client.importData(ImportFormat.BUNDLE, null, false, bundle)));
@@ -72,6 +81,31 @@ public final class DatasetLoader {
         return group.gatherValues(pairCount.sum(), Long.class).stream()
                 .mapToLong(Long::longValue)
                 .sum();
+    }
+
+    /** Sparse IDs take as many bytes in a Roaring bitmap as in text. Returns the number of pairs. */
+    private long importAsCsv(String tagPrefix, int chunk) {
+        String[] userIds = new String[Dataset.CHUNK_SIZE];
+        Arrays.setAll(userIds, value -> dataset.idKind().toText(((long) chunk << Dataset.CHUNK_BITS) + value));
+        char[] values = new char[Dataset.CHUNK_SIZE];
+        StringBuilder rows = new StringBuilder();
+        long pairCount = 0;
+        for (int rank = 1; rank <= dataset.tagCount(); rank++) {
+            String rowEnd = "," + tagPrefix + Dataset.getTagName(rank) + "\n";
+            for (int index = 0, count = data.generateValues(rank, chunk, values); index < count; index++) {
+                rows.append(userIds[values[index]]).append(rowEnd);
+            }
+            if (rows.length() >= CSV_BODY_BYTES || rank == dataset.tagCount()) {
+                byte[] body = ("user_id,tag\n" + rows).getBytes(StandardCharsets.UTF_8);
+                pairCount += Retries.callWithRetries(() -> client.importData(ImportFormat.CSV, null, false, body));
+                rows.setLength(0);
+            }
+        }
+        if (chunk == 0) {
+            byte[] emptyTags = createBundle(tagPrefix, 0, 0);
+            Retries.callWithRetries(() -> client.importData(ImportFormat.BUNDLE, null, false, emptyTags));
+        }
+        return pairCount;
     }
 
     private byte[] createBundle(String tagPrefix, int fromChunk, int toChunk) {

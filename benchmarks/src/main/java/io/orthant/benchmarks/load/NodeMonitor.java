@@ -22,6 +22,7 @@ final class NodeMonitor {
 
     private static final Pattern CPU_NANOS = compileMetric("process_cpu_time_ns_total");
     private static final Pattern HEAP_BYTES = compileMetric("jvm_memory_used_bytes(?=\\{area=\"heap\")");
+    private static final Pattern RESIDENT_BYTES = compileMetric("orthant_resident_bytes");
     private static final Pattern SENT_BYTES = compileMetric("orthant_\\w*sent_bytes_total");
     private static final Pattern RECEIVED_BYTES = compileMetric("orthant_\\w*received_bytes_total");
     private static final Pattern GC_PAUSE_SECONDS = compileMetric("jvm_gc_pause_seconds_max");
@@ -30,6 +31,7 @@ final class NodeMonitor {
             long nanos,
             double cpuNanos,
             double heapBytes,
+            double residentBytes,
             double sentBytes,
             double receivedBytes,
             double gcPauseSeconds) {}
@@ -77,6 +79,7 @@ final class NodeMonitor {
                         nodeId,
                         computeRate(series, Reading::cpuNanos) / 1e9,
                         series.stream().mapToDouble(Reading::heapBytes).max().orElseThrow() / 1e6,
+                        series.getLast().residentBytes() / 1e6,
                         computeRate(series, Reading::sentBytes) / 1e6,
                         computeRate(series, Reading::receivedBytes) / 1e6,
                         series.stream()
@@ -94,6 +97,7 @@ final class NodeMonitor {
                 group.getNanos(),
                 parseValues(CPU_NANOS, text).sum(),
                 parseValues(HEAP_BYTES, text).sum(),
+                parseValues(RESIDENT_BYTES, text).sum(),
                 parseValues(SENT_BYTES, text).sum(),
                 parseValues(RECEIVED_BYTES, text).sum(),
                 parseValues(GC_PAUSE_SECONDS, text).max().orElse(0));

@@ -1,6 +1,7 @@
 package io.orthant.benchmarks.load;
 
 import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.IdKind;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Update;
 import java.util.List;
@@ -32,12 +33,13 @@ final class RunLedger {
                 Long.parseLong(fields[0]),
                 Long.parseLong(fields[1]),
                 Integer.parseInt(fields[2]),
-                Double.parseDouble(fields[3]));
+                Double.parseDouble(fields[3]),
+                IdKind.valueOf(fields[4]));
     }
 
     void recordDataset(Dataset dataset) {
         createTag(DATASET_PREFIX + dataset.seed() + "/" + dataset.userCount() + "/" + dataset.tagCount() + "/"
-                + dataset.densityFactor());
+                + dataset.densityFactor() + "/" + dataset.idKind());
     }
 
     /** Returns the index below which update requests may have been sent. */

@@ -3,6 +3,7 @@ package io.orthant.benchmarks.load;
 import io.orthant.benchmarks.check.RequestTimes;
 import io.orthant.benchmarks.workload.DataGenerator;
 import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.IdKind;
 import io.orthant.benchmarks.workload.UpdateGenerator;
 import io.orthant.benchmarks.workload.UpdatePairs;
 import io.orthant.client.OrthantClient;
@@ -24,6 +25,7 @@ final class UpdateStream {
     private final OrthantClient client;
     private final ClientGroup group;
     private final UpdateGenerator generator;
+    private final IdKind idKind;
     private final String[] tagNames;
     private final Queue<RequestTimes> acknowledged = new ConcurrentLinkedQueue<>();
     /** By request index: the time of the first attempt, or empty for a request that was never sent. */
@@ -33,6 +35,7 @@ final class UpdateStream {
         this.client = client;
         this.group = group;
         generator = new UpdateGenerator(data);
+        idKind = data.getDataset().idKind();
         tagNames = new String[data.getDataset().tagCount() + 1];
         Arrays.setAll(tagNames, Dataset::getTagName);
     }
@@ -85,7 +88,7 @@ final class UpdateStream {
             if (to == keys.length || keys[to] >> 32 != keys[from] >> 32) {
                 long[] userIds = new long[to - from];
                 for (int index = from; index < to; index++) {
-                    userIds[index - from] = pairs.userIds()[(int) keys[index]];
+                    userIds[index - from] = idKind.toInteger(pairs.userIds()[(int) keys[index]]);
                 }
                 int pair = (int) keys[from];
                 Update.Op operation = pairs.isRemove()[pair] ? Update.Op.REMOVE : Update.Op.ADD;

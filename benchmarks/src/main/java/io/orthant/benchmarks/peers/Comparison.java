@@ -50,16 +50,16 @@ final class Comparison {
     }
 
     void runRound(Engine engine, boolean isRecorded) {
-        engine.prepareRound();
         engine.getStrategies().forEach((name, strategy) -> {
             double[] millis = new double[cases.size()];
             for (int index = 0; index < millis.length; index++) {
                 Query query = cases.get(index).query();
-                engine.prepareQuery();
                 long start = System.nanoTime();
                 long count = strategy.applyAsLong(query);
                 millis[index] = (double) (System.nanoTime() - start) / 1e6;
-                checkCount(engine.getName() + " (" + name + ")", query, count);
+                if (engine.returnsCounts()) {
+                    checkCount(engine.getName() + " (" + name + ")", query, count);
+                }
             }
             if (isRecorded) {
                 timings.computeIfAbsent(engine.getName(), _ -> new TreeMap<>())
@@ -79,7 +79,7 @@ final class Comparison {
     }
 
     /** Returns the mean milliseconds of one distribution in one round. */
-    double getMillis(String engine, TagDistribution distribution, int round) {
+    private double getMillis(String engine, TagDistribution distribution, int round) {
         return Arrays.stream(Shape.values())
                 .mapToDouble(shape -> getMillis(engine, distribution, shape, round))
                 .average()

@@ -11,11 +11,10 @@ interface Engine extends AutoCloseable {
     /** Returns the ways to evaluate a query, by name. The report takes the fastest for each kind of query. */
     Map<String, ToLongFunction<Query>> getStrategies();
 
-    /** Runs before each repetition of the queries. */
-    default void prepareRound() {}
-
-    /** Runs before each timed query, and is not timed. */
-    default void prepareQuery() {}
+    /** Returns whether the results of the strategies are counts, which must equal those of all other engines. */
+    default boolean returnsCounts() {
+        return true;
+    }
 
     /** Returns the memory that the data takes, per (tag, user) pair that the engine holds. */
     double getBytesPerPair();

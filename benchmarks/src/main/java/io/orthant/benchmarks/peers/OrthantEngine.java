@@ -4,67 +4,60 @@ import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Query;
 import io.orthant.benchmarks.workload.UpdatePairs;
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.evaluation.Audience;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.TagCounts;
-import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.TagCache;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
-import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
-/**
- * The product's storage and evaluator, holding all tags, with the updates pending in delta files and on the heap.
- *
- * <p>Between queries it applies the same updates again. That changes no member, so its counts stay comparable, but it
- * outdates the cached tags and causes checkpoints as new updates do.
- */
+/** The product's storage and evaluator, holding all tags. The updates are applied in place, so their tails are pending. */
 final class OrthantEngine implements Engine {
-    /** The reference workload has ten counts per update request, and each of three replicas may serve a third. */
-    private static final int QUERIES_PER_REQUEST = 3;
+    private static final int MAX_LOAD_BATCH_BYTES = 4 << 20;
 
-    private final TagCache cache;
-    private final ThreadLocal<Evaluator> evaluators;
-    private final List<UpdatePairs> updates;
-    private final StoredRange.Totals totals = new StoredRange.Totals();
-    private final List<StoredRange> ranges;
-    private final List<RangeStore> stores;
+    /** Applies batches, and sums their time and pairs over all ranges. */
+    private record TimedWriter(LongAdder nanos, LongAdder pairCount) {
+        TimedWriter() {
+            this(new LongAdder(), new LongAdder());
+        }
+
+        void applyBatch(RangeStore store, UpdateBatch batch) {
+            long start = System.nanoTime();
+            store.apply(batch);
+            nanos.add(System.nanoTime() - start);
+            pairCount.add(batch.getPairCount());
+        }
+
+        double getNanosPerPair() {
+            return nanos.doubleValue() / Math.max(1, pairCount.doubleValue());
+        }
+    }
+
+    private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
+    private final TimedWriter loader = new TimedWriter();
+    private final TimedWriter updater = new TimedWriter();
+    private final List<RangeVersion> versions;
     private final long pairCount;
-    private final long breakdownNanos;
-    private int queryCount;
 
-    OrthantEngine(TagSource source, int rangeBits, long cacheBytesPerRange, Path directory) throws IOException {
-        Files.createDirectories(directory);
-        long rangeCount = Math.ceilDiv((long) source.chunkCount() << Dataset.CHUNK_BITS, 1L << rangeBits);
-        cache = new TagCache(rangeCount * cacheBytesPerRange);
-        evaluators = ThreadLocal.withInitial(() -> new Evaluator(cache));
-        updates = source.updates();
-        ranges = LongStream.range(0, rangeCount)
-                .parallel()
-                .mapToObj(index -> new IdInterval(index << rangeBits, ((index + 1) << rangeBits) - 1))
-                .map(interval -> createRange(source, interval, directory))
-                .toList();
-        stores = ranges.stream().map(StoredRange::getStore).toList();
+    OrthantEngine(TagSource source, int rangeBits) {
         Evaluator.warmUp();
-        LongAdder nanos = new LongAdder();
-        pairCount = stores.parallelStream()
-                .mapToLong(store -> countPairs(store.getVersion(), nanos))
+        versions = LongStream.range(0, Math.ceilDiv((long) source.chunkCount() << Dataset.CHUNK_BITS, 1L << rangeBits))
+                .parallel()
+                .mapToObj(index ->
+                        loadRange(source, new IdInterval(index << rangeBits, ((index + 1) << rangeBits) - 1)))
+                .toList();
+        pairCount = versions.parallelStream()
+                .mapToLong(version -> AnalystQueries.sumBreakdown("ALL", version))
                 .sum();
-        breakdownNanos = nanos.sum();
     }
 
     @Override
@@ -75,145 +68,76 @@ final class OrthantEngine implements Engine {
     /** The time includes parsing and planning. */
     @Override
     public Map<String, ToLongFunction<Query>> getStrategies() {
-        return Map.of("fused", this::count);
-    }
-
-    /** Otherwise the repetition would get even the rarest tags cached. */
-    @Override
-    public void prepareRound() {
-        cache.resetReadCounts();
-    }
-
-    @Override
-    public void prepareQuery() {
-        ranges.forEach(range -> replayUpdates(range, queryCount));
-        queryCount++;
-    }
-
-    /** Fills the tag cache by running {@code queries} and the updates between them, on all ranges in parallel. */
-    void warmUpCache(List<Query> queries) {
-        List<Plan> plans = queries.stream().map(OrthantEngine::compile).toList();
-        for (List<Plan> window :
-                plans.stream().gather(Gatherers.windowFixed(1000)).toList()) {
-            ranges.parallelStream().forEach(range -> {
-                for (int index = 0; index < window.size(); index++) {
-                    replayUpdates(range, queryCount + index);
-                    evaluators.get().count(window.get(index), range.getStore().getVersion(), IdInterval.ALL);
-                }
-            });
-            queryCount += window.size();
-        }
-    }
-
-    long count(Query query) {
-        Plan plan = compile(query);
-        Evaluator evaluator = evaluators.get();
-        long count = 0;
-        for (RangeStore store : stores) {
-            count += evaluator.count(plan, store.getVersion(), IdInterval.ALL);
-        }
-        return count;
+        return Map.of("fused", query -> countAll(List.of(query))[0]);
     }
 
     @Override
     public double getBytesPerPair() {
-        return (double) stores.stream().mapToLong(RangeStore::getStoredBytes).sum() / (double) pairCount;
+        long byteCount = versions.parallelStream()
+                .flatMapToLong(version ->
+                        version.streamTags("", null).mapToLong(key -> version.computeTagBytes(key.toString())))
+                .sum();
+        return (double) byteCount / (double) pairCount;
+    }
+
+    @Override
+    public void close() {
+        heap.close();
+    }
+
+    List<RangeVersion> getVersions() {
+        return versions;
     }
 
     /** Counts the queries in one shared pass over each range, on the calling thread. */
     long[] countAll(List<Query> queries) {
-        List<Plan> plans = queries.stream().map(OrthantEngine::compile).toList();
+        List<Plan> plans = queries.stream()
+                .map(query -> Plan.compile(ExpressionParser.parse(query.toExpression())))
+                .toList();
         long[] counts = new long[plans.size()];
-        for (RangeStore store : stores) {
-            long[] partialCounts = evaluators.get().countAll(plans, store.getVersion(), IdInterval.ALL);
+        for (RangeVersion version : versions) {
+            long[] partialCounts =
+                    Evaluator.startCounts(plans, version, IdInterval.ALL).finish();
             Arrays.setAll(counts, index -> counts[index] + partialCounts[index]);
         }
         return counts;
     }
 
-    /** Returns the stored bytes of the query's tags, which a dense query has to read. */
-    long getOperandBytes(Query query) {
-        return Arrays.stream(query.listRanks())
-                .mapToObj(Dataset::getTagName)
-                .mapToLong(tag -> stores.stream()
-                        .mapToLong(store -> store.getVersion().computeTagBytes(tag))
-                        .sum())
-                .sum();
-    }
-
-    List<MemorySegment> listBaseFiles() {
-        return stores.stream()
-                .map(store -> store.getFiles().getFirst().getContent())
-                .toList();
-    }
-
     void printStorageReport(PrintWriter output) {
-        long baseBytes =
-                listBaseFiles().stream().mapToLong(MemorySegment::byteSize).sum();
-        long heapBytes = stores.stream().mapToLong(RangeStore::getDeltaBytes).sum();
-        long storedBytes = stores.stream().mapToLong(RangeStore::getStoredBytes).sum();
         output.printf(
-                "%,d pairs in %d ranges: base files %.1f MB (%.2f bytes per pair), delta files %.1f MB, heap %.1f MB, tag cache %.1f MB%n",
+                "%,d pairs in %d ranges; applying a pair took %.1f ns in the first load, and %.0f ns in %,d updates%n",
                 pairCount,
-                stores.size(),
-                (double) baseBytes / 1e6,
-                (double) baseBytes / (double) pairCount,
-                (double) (storedBytes - baseBytes - heapBytes) / 1e6,
-                (double) heapBytes / 1e6,
-                (double) cache.getAllocatedBytes() / 1e6);
-        if (totals.loadedPairs.sum() > 0) {
-            output.printf(
-                    "First load, per pair: %.1f ns to apply, %.1f ns to write%n",
-                    divide(totals.loadNanos, totals.loadedPairs),
-                    divide(totals.loadCheckpointNanos, totals.loadedPairs));
+                versions.size(),
+                loader.getNanosPerPair(),
+                updater.getNanosPerPair(),
+                updater.pairCount().sum());
+    }
+
+    private RangeVersion loadRange(TagSource source, IdInterval interval) {
+        RangeStore store = RangeStore.create(heap, interval);
+        int fromChunk = (int) (interval.firstId() >> Dataset.CHUNK_BITS);
+        int toChunk = (int) (interval.lastId() >> Dataset.CHUNK_BITS) + 1;
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        for (int rank = 1; rank <= source.tagCount(); rank++) {
+            IdSet.Builder ids = new IdSet.Builder();
+            source.reader()
+                    .readMembers(rank, fromChunk, toChunk)
+                    .forEach((int id) -> ids.add(Integer.toUnsignedLong(id)));
+            builder.append(UpdateBatch.Kind.ADD, Dataset.getTagName(rank), ids.build());
+            if (builder.getByteCount() > MAX_LOAD_BATCH_BYTES || rank == source.tagCount()) {
+                loader.applyBatch(store, builder.build());
+            }
         }
-        if (totals.updatedPairs.sum() > 0) {
-            output.printf(
-                    "%,d updates, per pair: %.0f ns to apply, %.0f ns and %.0f bytes in checkpoints%n",
-                    totals.updatedPairs.sum(),
-                    divide(totals.updateNanos, totals.updatedPairs),
-                    divide(totals.checkpointNanos, totals.updatedPairs),
-                    divide(totals.checkpointBytes, totals.updatedPairs));
+        for (UpdatePairs pairs : source.updates()) {
+            for (int index = 0; index < pairs.getPairCount(); index++) {
+                if (interval.contains(pairs.userIds()[index])) {
+                    UpdateBatch.Kind kind = pairs.isRemove()[index] ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD;
+                    builder.append(
+                            kind, Dataset.getTagName(pairs.ranks()[index]), new long[] {pairs.userIds()[index]}, 1);
+                }
+            }
+            updater.applyBatch(store, builder.build());
         }
-        output.printf("Breakdown over all tags: %.2f s, summed over threads%n", (double) breakdownNanos / 1e9);
-    }
-
-    private void replayUpdates(StoredRange range, int queryIndex) {
-        if (queryIndex % QUERIES_PER_REQUEST == 0 && !updates.isEmpty()) {
-            range.applyUpdates(List.of(updates.get(queryIndex / QUERIES_PER_REQUEST % updates.size())));
-        }
-    }
-
-    private StoredRange createRange(TagSource source, IdInterval interval, Path directory) {
-        try {
-            StoredRange range = new StoredRange(source, interval, directory, totals);
-            range.applyUpdates(source.updates());
-            return range;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static long countPairs(RangeVersion version, LongAdder nanos) {
-        long start = System.nanoTime();
-        Evaluator evaluator = Evaluator.getForCurrentThread();
-        Audience everyone = evaluator.materialize(Plan.compile(new Expression.All()), version, IdInterval.ALL);
-        long count = 0;
-        String fromTag = null;
-        do {
-            TagCounts page = evaluator.countTags(everyone, "", fromTag, Integer.MAX_VALUE);
-            count += Arrays.stream(page.counts()).sum();
-            fromTag = page.nextTag();
-        } while (fromTag != null);
-        nanos.add(System.nanoTime() - start);
-        return count;
-    }
-
-    private static Plan compile(Query query) {
-        return Plan.compile(ExpressionParser.parse(query.toExpression()));
-    }
-
-    private static double divide(LongAdder dividend, LongAdder divisor) {
-        return dividend.doubleValue() / divisor.doubleValue();
+        return store.getVersion();
     }
 }

@@ -1,11 +1,9 @@
 package io.orthant.benchmarks.peers;
 
-import io.orthant.benchmarks.roofline.ReadBandwidth;
 import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Profile;
 import io.orthant.benchmarks.workload.Query;
 import io.orthant.benchmarks.workload.QueryGenerator;
-import io.orthant.benchmarks.workload.QueryGenerator.TagDistribution;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -47,17 +45,13 @@ public final class PeerBenchmark implements Callable<Integer> {
 
     private static final int THROUGHPUT_QUERIES_PER_THREAD = 256;
 
-    private static final int NEW_QUERIES_PER_ROUND = 200;
-
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--work-dir", required = true, description = "Holds the peers' packages and the segment files.")
+    @Option(names = "--work-dir", required = true, description = "Holds the peers' packages.")
     Path directory;
 
-    @Option(
-            names = "--profile",
-            description = "${COMPLETION-CANDIDATES}. LOCAL needs 8 GB of disk and 40 GB of memory.")
+    @Option(names = "--profile", description = "${COMPLETION-CANDIDATES}. LOCAL needs 40 GB of memory.")
     Profile profile = Profile.LOCAL;
 
     @Option(names = "--users", description = "Overrides the profile's number of users.")
@@ -77,13 +71,8 @@ public final class PeerBenchmark implements Callable<Integer> {
     @Option(names = "--range-bits", description = "A range holds 2 to the power of this many IDs.")
     int rangeBits = 20;
 
-    @Option(
-            names = "--cache-mib",
-            description = "Tag cache per range. The default is that of a node with a 1.75 GiB heap and 22 replicas.")
-    int cacheMibPerRange = 80;
-
-    @Option(names = "--cache-warm-up-queries", description = "Run first, and different from the timed queries.")
-    int cacheWarmUpQueryCount = 20_000;
+    @Option(names = "--analyst-queries", description = "Also times wide unions, AT_LEAST, overlaps and a breakdown.")
+    boolean timesAnalystQueries;
 
     @Option(names = "--queries", description = "Queries per shape and tag distribution.")
     int queriesPerKind = 16;
@@ -115,21 +104,14 @@ public final class PeerBenchmark implements Callable<Integer> {
         TagSource source = createSource();
         QueryGenerator queries = new QueryGenerator(seed, source.tagCount());
         Comparison comparison = new Comparison(queries, queriesPerKind);
-        OrthantEngine orthant = new OrthantEngine(
-                source,
-                rangeBits,
-                (long) cacheMibPerRange << 20,
-                directory.resolve("segments").resolve(source.name()));
-        orthant.warmUpCache(generateQueries(seed + 1, source, cacheWarmUpQueryCount));
+        OrthantEngine orthant = new OrthantEngine(source, rangeBits);
         output.println(source.name());
         orthant.printStorageReport(output);
-        List<Engine> engines = new ArrayList<>(List.of(orthant));
+        List<Engine> engines = new ArrayList<>(List.of(orthant, new OperandLoader(orthant)));
         try {
             addPeers(source, comparison, engines);
             System.gc();
-            double[] bandwidths = new double[roundCount];
             for (int round = -warmUpRoundCount; round < roundCount; round++) {
-                bandwidths[Math.max(0, round)] = ReadBandwidth.measure(orthant.listBaseFiles());
                 for (Engine engine : engines) {
                     comparison.runRound(engine, round >= 0);
                 }
@@ -139,34 +121,14 @@ public final class PeerBenchmark implements Callable<Integer> {
             output.print("| Data bytes per pair (peers: queried tags only) |");
             engines.forEach(engine -> output.printf(" %.2f |", engine.getBytesPerPair()));
             output.printf("%n%n");
-            printRoofline(output, orthant, comparison, bandwidths);
-            printNewQueries(output, orthant, generateQueries(seed + 2, source, NEW_QUERIES_PER_ROUND * roundCount));
+            threadCounts.forEach(threadCount -> printThroughput(output, orthant, queries, threadCount));
+            if (timesAnalystQueries) {
+                new AnalystQueries(output, orthant.getVersions(), roundCount).printTable();
+            }
         } finally {
             engines.forEach(Engine::close);
         }
-        threadCounts.forEach(threadCount -> printThroughput(output, orthant, queries, threadCount));
         return 0;
-    }
-
-    private static List<Query> generateQueries(long querySeed, TagSource source, int queryCount) {
-        QueryGenerator generator = new QueryGenerator(querySeed, source.tagCount());
-        return LongStream.range(0, queryCount)
-                .mapToObj(generator::generateQuery)
-                .toList();
-    }
-
-    /** Includes the cost of admitting tags to the cache, which the repeated queries mostly avoid. */
-    private static void printNewQueries(PrintWriter output, OrthantEngine orthant, List<Query> queries) {
-        long nanos = 0;
-        for (Query query : queries) {
-            orthant.prepareQuery();
-            long start = System.nanoTime();
-            orthant.count(query);
-            nanos += System.nanoTime() - start;
-        }
-        output.printf(
-                "Reference mix, %d queries that run only once: %.3g ms per query%n",
-                queries.size(), (double) nanos / 1e6 / queries.size());
     }
 
     private TagSource createSource() throws IOException {
@@ -203,24 +165,6 @@ public final class PeerBenchmark implements Callable<Integer> {
                         case ROARING, NONE ->
                             new LibraryEngine<>("RoaringBitmap", new JavaRoaring(), JavaRoaring.BUCKET_BITS, data);
                     });
-        }
-    }
-
-    private void printRoofline(PrintWriter output, OrthantEngine orthant, Comparison comparison, double[] bandwidths) {
-        double bandwidth = Comparison.computeMedian(roundCount, round -> bandwidths[round]);
-        output.printf("One thread reads the files at %.1f GB/s%n", bandwidth);
-        for (TagDistribution distribution : TagDistribution.values()) {
-            double bytes = comparison.getCases().stream()
-                    .filter(testCase -> testCase.distribution() == distribution)
-                    .mapToLong(testCase -> orthant.getOperandBytes(testCase.query()))
-                    .average()
-                    .orElseThrow();
-            double millis = Comparison.computeMedian(
-                    roundCount, round -> comparison.getMillis(orthant.getName(), distribution, round));
-            double rate = bytes / millis / 1e6;
-            output.printf(
-                    "%s: %.1f MB of operands per query at %.1f GB/s, %.0f%% of that%n",
-                    distribution, bytes / 1e6, rate, 100 * rate / bandwidth);
         }
     }
 

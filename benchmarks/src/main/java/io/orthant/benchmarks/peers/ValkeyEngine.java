@@ -25,6 +25,9 @@ final class ValkeyEngine implements Engine {
     /** The fastest bucket size for this engine. */
     private static final int BUCKET_BITS = 20;
 
+    /** With more than 16 sources, BITOP is several times slower. */
+    private static final int MAX_KEYS_PER_CALL = 10;
+
     private static final int TIMEOUT_MILLIS = 60_000;
 
     private final Process process;
@@ -115,7 +118,14 @@ final class ValkeyEngine implements Engine {
         if (keys.length == 1) {
             return keys[0];
         }
-        pipeline.bitop(BitOP.OR, target, keys);
+        for (int from = 0; from < keys.length; from += MAX_KEYS_PER_CALL) {
+            List<String> sources =
+                    new ArrayList<>(List.of(keys).subList(from, Math.min(keys.length, from + MAX_KEYS_PER_CALL)));
+            if (from > 0) {
+                sources.add(target);
+            }
+            pipeline.bitop(BitOP.OR, target, sources.toArray(String[]::new));
+        }
         return target;
     }
 

@@ -5,6 +5,7 @@ public record NodeUsage(
         String nodeId,
         double cpuCores,
         double heapMegabytes,
+        double residentMegabytes,
         double sentMegabytesPerSecond,
         double receivedMegabytesPerSecond,
         double gcPauseMillis) {}

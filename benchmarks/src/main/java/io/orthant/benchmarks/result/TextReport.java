@@ -25,7 +25,22 @@ public final class TextReport {
                 printTimeline(measurement);
             }
         }
+        printResidentMemory(result);
         printCheck(result.check());
+    }
+
+    public void printResidentMemory(BenchmarkResult result) {
+        List<NodeUsage> nodes = result.measurements().isEmpty()
+                ? List.of()
+                : result.measurements().getLast().nodes();
+        double megabytes =
+                nodes.stream().mapToDouble(NodeUsage::residentMegabytes).sum();
+        if (megabytes > 0) {
+            int replicaCount = Math.min(3, nodes.size());
+            printLine(
+                    "resident memory: %.0f MB, %.2f bytes per loaded pair and replica",
+                    megabytes, megabytes * 1e6 / replicaCount / result.dataset().estimatePairCount());
+        }
     }
 
     public void printMeasurement(Measurement measurement) {

@@ -4,19 +4,15 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Measures how fast memory is read, which no evaluator of dense bitmaps can beat. */
-public final class ReadBandwidth {
+final class ReadBandwidth {
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     private static final int STREAM_COUNT = 8;
-
-    /** Far more than any cache. */
-    private static final long MAX_BYTES = 2L << 30;
 
     /** Several, so that a fast core takes over the work of a slow one. */
     private static final int BLOCKS_PER_CORE = 8;
@@ -31,11 +27,6 @@ public final class ReadBandwidth {
     private static volatile long sink;
 
     private ReadBandwidth() {}
-
-    /** Returns the bytes per nanosecond, or GB/s, of one thread, with one sequential stream or with eight, whichever is more. */
-    public static double measure(List<MemorySegment> files) {
-        return Math.max(measure(files, ReadBandwidth::readOneStream), measure(files, ReadBandwidth::readStreams));
-    }
 
     /** Returns the bytes per nanosecond that one thread per core reads from new memory, in the best of a few rounds. */
     static double measureAllCores() {
@@ -56,26 +47,6 @@ public final class ReadBandwidth {
             }
             return (double) (blocks.size() * BLOCK_BYTES) / (double) minNanos;
         }
-    }
-
-    private static double measure(List<MemorySegment> files, ToLongFunction<MemorySegment> reader) {
-        long byteCount = 0;
-        long start = System.nanoTime();
-        for (int index = 0; index < files.size() && byteCount < MAX_BYTES; index++) {
-            sink = reader.applyAsLong(files.get(index));
-            byteCount += files.get(index).byteSize();
-        }
-        return (double) byteCount / (double) (System.nanoTime() - start);
-    }
-
-    private static long readOneStream(MemorySegment file) {
-        LongVector union = LongVector.zero(SPECIES);
-        for (long offset = 0;
-                offset <= file.byteSize() - SPECIES.vectorByteSize();
-                offset += SPECIES.vectorByteSize()) {
-            union = union.or(LongVector.fromMemorySegment(SPECIES, file, offset, ByteOrder.nativeOrder()));
-        }
-        return union.reduceLanes(VectorOperators.OR);
     }
 
     private static long readStreams(MemorySegment file) {

@@ -1,12 +1,14 @@
 package io.orthant.benchmarks.workload;
 
+import java.util.stream.IntStream;
+
 /**
  * The parameters of a data set. The tag of rank {@code r}, from 1 to {@code tagCount}, holds each user with probability
  * {@code min(0.5, densityFactor / r)}, and with twice that in the newest 5% of the IDs.
  *
  * @param userCount rounded up to whole chunks
  */
-public record Dataset(long seed, long userCount, int tagCount, double densityFactor) {
+public record Dataset(long seed, long userCount, int tagCount, double densityFactor, IdKind idKind) {
     public static final int CHUNK_BITS = 16;
     public static final int CHUNK_SIZE = 1 << CHUNK_BITS;
     public static final int CHUNK_WORDS = CHUNK_SIZE / Long.SIZE;
@@ -27,6 +29,10 @@ public record Dataset(long seed, long userCount, int tagCount, double densityFac
         userCount = Math.ceilDiv(userCount, CHUNK_SIZE) * CHUNK_SIZE;
     }
 
+    public Dataset(long seed, long userCount, int tagCount, double densityFactor) {
+        this(seed, userCount, tagCount, densityFactor, IdKind.DENSE);
+    }
+
     public static String getTagName(int rank) {
         return TAG_PREFIX + rank;
     }
@@ -43,6 +49,15 @@ public record Dataset(long seed, long userCount, int tagCount, double densityFac
     /** Returns the first chunk of the newest 5% of the IDs. */
     public int getFirstHotChunk() {
         return (int) (getChunkCount() * 0.95);
+    }
+
+    /** Returns the expected number of pairs before any update. */
+    public double estimatePairCount() {
+        double hotUserCount = (double) userCount - (double) getFirstHotChunk() * CHUNK_SIZE;
+        return ((double) userCount + hotUserCount)
+                * IntStream.rangeClosed(1, tagCount)
+                        .mapToDouble(this::getDensity)
+                        .sum();
     }
 
     /** Returns the probability that the tag holds a user outside the newest 5% of the IDs. */

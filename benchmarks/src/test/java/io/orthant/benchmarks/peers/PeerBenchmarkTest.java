@@ -26,10 +26,11 @@ class PeerBenchmarkTest {
                         "--peers=ROARING",
                         "--update-seconds=2",
                         "--queries=2",
-                        "--cache-warm-up-queries=300",
+                        "--analyst-queries",
                         "--rounds=1");
         assertThat(exitCode).isZero();
-        assertThat(output.toString()).contains("1,500,000 updates", "| Orthant | RoaringBitmap |", "| Reference mix |");
+        assertThat(output.toString())
+                .contains("1,000,000 updates", "| Orthant | Only loading | RoaringBitmap |", "| Reference mix |");
     }
 
     @Test

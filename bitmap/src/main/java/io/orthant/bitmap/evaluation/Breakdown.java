@@ -1,82 +1,114 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
-import io.orthant.bitmap.kernel.Scratch;
-import io.orthant.bitmap.kernel.ValueLists;
-import io.orthant.bitmap.storage.TagCursor;
+import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.storage.TagKey;
-import java.util.Arrays;
+import io.orthant.bitmap.storage.TagView;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.stream.LongStream;
 
 /** Counts the members of one tag after another within an audience. */
 final class Breakdown {
-    // Estimates in nanoseconds. They are not clock readings, so that the simulator stays deterministic.
-    private static final int COST_PER_TAG = 200;
-    private static final int COST_PER_CHUNK = 25;
-    private static final int MAX_COST_PER_CONTAINER = 600;
+    /** The rows of a list are expanded in batches of about this many, which fit the L1 cache. */
+    private static final int BATCH_ROWS = 2048;
 
     private final Audience audience;
-    private final Scratch scratch;
-    private final TagCursor cursor;
-    private long cost;
+    private final Workspace workspace;
 
     Breakdown(Audience audience, Workspace workspace) {
         this.audience = audience;
-        scratch = workspace.scratch;
-        cursor = workspace.acquireCursor();
+        this.workspace = workspace;
     }
 
-    /** Returns an estimate of the nanoseconds spent so far. */
-    long getCost() {
-        return cost;
+    /** Returns an operation that writes the count of each of {@code tags} to {@code counts}. */
+    Step.Operation startCounting(List<String> tags, long[] counts) {
+        ListIterator<String> names = tags.listIterator();
+        return () -> {
+            if (names.hasNext()) {
+                counts[names.nextIndex()] = countTag(TagKey.of(names.next()), 0);
+            }
+            return names.hasNext();
+        };
     }
 
-    long countTag(TagKey key) {
-        return countTag(key, 0);
+    TagCounts countPage(Iterator<TagKey> keys, int limit, long minCount) {
+        long omittedBound = 0;
+        List<String> tags = new ArrayList<>();
+        LongStream.Builder counts = LongStream.builder();
+        while (tags.size() < limit && workspace.cost < Costs.SLICE && keys.hasNext()) {
+            TagKey key = keys.next();
+            long count = countTag(key, minCount);
+            if (count < minCount) {
+                omittedBound = Math.max(omittedBound, count + 1);
+            } else {
+                tags.add(key.toString());
+                counts.add(count);
+            }
+        }
+        return new TagCounts(
+                tags, counts.build().toArray(), keys.hasNext() ? keys.next().toString() : null, omittedBound);
     }
 
     /** Returns the exact count if it is at least {@code minCount}, and otherwise an upper bound below that. */
-    long countTag(TagKey key, long minCount) {
-        cost += COST_PER_TAG;
-        if (audience.chunkIndexes.length == 0 || !cursor.open(audience.version, key)) {
+    private long countTag(TagKey key, long minCount) {
+        workspace.cost += Costs.OPEN;
+        if (audience.getCardinality() == 0) {
             return 0;
         }
-        long bound = minCount > 0 ? sumChunks(false, minCount) : 0;
-        return bound < minCount ? bound : sumChunks(true, Long.MAX_VALUE);
+        Workspace.Mark mark = workspace.createMark();
+        Operand tag = workspace.openTag(audience.version, key);
+        long size = (long) tag.seek(audience.fromTile, audience.toTile) + tag.tailCount;
+        long count = switch (tag.encoding) {
+            case TagView.BITSET -> countBitset(tag);
+            case TagView.RUNS -> countRuns(tag);
+            default -> size < minCount ? size : countRows(tag);
+        };
+        workspace.releaseTo(mark);
+        return count;
     }
 
-    /** Sums the counts of the audience's chunks, or their upper bounds, until the sum reaches {@code limit}. */
-    private long sumChunks(boolean isExact, long limit) {
-        long[] chunkIndexes = audience.chunkIndexes;
+    private long countBitset(Operand tag) {
         long count = 0;
-        for (int index = 0; index < chunkIndexes.length && count < limit; ) {
-            int maxCardinality = cursor.load(chunkIndexes[index]);
-            cost += COST_PER_CHUNK + (isExact ? Math.min(maxCardinality / 2, MAX_COST_PER_CONTAINER) : 0);
-            if (maxCardinality > 0) {
-                count += isExact ? countChunk(audience.chunks.get(index)) : maxCardinality;
-                index++;
-            } else {
-                long next = cursor.findNextChunk(chunkIndexes[index] + 1);
-                int found = Arrays.binarySearch(chunkIndexes, index + 1, chunkIndexes.length, next);
-                index = found >= 0 ? found : -found - 1;
+        for (int tile = audience.fromTile; tile < audience.fromTile + tag.getSize(); tile++) {
+            count += Bitsets.countIntersection(tag.getBitset(tile), audience.words, tile * Bitsets.WORDS);
+        }
+        workspace.cost += tag.getSize() * Costs.BITSET_TILE;
+        return count;
+    }
+
+    private long countRuns(Operand tag) {
+        long[] words = audience.words;
+        long count = 0;
+        for (int run = 0; run < tag.getSize(); run++) {
+            int first = Memory.getInt(tag.getElements(), 2 * run);
+            int last = Memory.getInt(tag.getElements(), 2 * run + 1);
+            for (int index = first >>> 6; index <= last >>> 6; index++) {
+                count += Long.bitCount(words[index]);
             }
+            count -= Long.bitCount(words[first >>> 6] & ~(-1L << first))
+                    + Long.bitCount(words[last >>> 6] & -2L << last);
+            workspace.cost += Costs.RUN + (last - first) / Long.SIZE;
         }
         return count;
     }
 
-    private int countChunk(Audience.Chunk chunk) {
-        if (chunk.isBitset()) {
-            return cursor.countMembersIn(chunk.words());
+    private long countRows(Operand tag) {
+        int tileCount = audience.toTile - audience.fromTile;
+        int batchTiles = Math.clamp((long) tileCount * BATCH_ROWS / (tag.getSize() + 1), 1, tileCount);
+        long position = workspace.scratch.getPosition();
+        long count = 0;
+        for (int tile = audience.fromTile; tile < audience.toTile; tile += batchTiles) {
+            long capacity = (long) tag.seek(tile, Math.min(audience.toTile, tile + batchTiles)) + tag.tailCount;
+            long rows = workspace.scratch.allocate(capacity * Integer.BYTES);
+            workspace.prefetchSink += tag.prefetchValues();
+            count += RowLists.countMembers(rows, tag.appendRows(rows, 0), audience.words);
+            workspace.scratch.releaseTo(position);
+            workspace.cost += capacity * Costs.VALUE;
         }
-        int depth = scratch.getDepth();
-        long candidates = scratch.push();
-        long members = scratch.push();
-        int count = chunk.values().length;
-        Memory.write(candidates, chunk.values(), 0, count);
-        ValueLists.clearBits(members, candidates, count);
-        cursor.addCandidatesTo(members, candidates, count);
-        cost += count;
-        count = ValueLists.retain(candidates, count, members, 1);
-        scratch.popTo(depth);
         return count;
     }
 }

@@ -5,29 +5,23 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.SegmentFile;
-import io.orthant.bitmap.storage.TagCache;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.Channels;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Runs updates, checkpoints and queries on a small synthetic range. It takes every branch that real traffic takes, since
+ * Runs updates and queries on a small synthetic range. It takes every branch that real traffic takes, since
  * the JIT compiles an untaken one as a trap that sends the method back to the interpreter.
  */
 final class WarmUp {
     private static final int CHUNK_COUNT = 4;
     private static final int TAG_COUNT = 64;
     private static final int PLAN_COUNT = 120;
+    private static final int OVERLAP_COUNT = 8;
 
     /** The methods that run once per range then reach the 15,000 calls at which the optimizing compiler starts. */
     private static final int ROUND_COUNT = 120;
@@ -40,43 +34,36 @@ final class WarmUp {
             "(t1 OR t2 OR ?) AND (t3 OR t4 OR ?) AND NOT (t5 OR ? OR ?)",
             "NOT ?",
             "(? AND ?) OR (? XOR ?) OR AT_LEAST(2, ?, ?, ?)",
-            "? AND ANY(t6*)");
+            "? AND ANY(t6*, t8 TO t10)");
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
+    private final RangeStore store;
 
-    private WarmUp() {}
+    private WarmUp(NativeHeap heap) {
+        store = RangeStore.create(heap, IdInterval.ALL);
+    }
 
     static void run() {
-        try {
-            new WarmUp().runRounds();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot write a checkpoint to memory", e);
+        try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE)) {
+            new WarmUp(heap).runRounds();
         }
     }
 
-    private void runRounds() throws IOException {
+    private void runRounds() {
         loadTags();
         List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
-        List<Evaluator> evaluators = List.of(new Evaluator(), new Evaluator(new TagCache(0)));
+        Plan sample = Plan.compile(ExpressionParser.parse("t1 AND SAMPLE(0, 10, salt)"));
+        Evaluator evaluator = Evaluator.getForCurrentThread();
         for (int round = 0; round < ROUND_COUNT; round++) {
-            Evaluator evaluator = evaluators.get(round % 3 / 2);
-            if (round % 8 == 0) {
-                ByteArrayOutputStream output = new ByteArrayOutputStream();
-                Checkpoint checkpoint = store.beginCheckpoint(round % 32 == 0);
-                checkpoint.writeTo(Channels.newChannel(output));
-                store.finishCheckpoint(
-                        checkpoint, SegmentFile.open("warm-up", MemorySegment.ofArray(output.toByteArray())));
-            }
-            // Even rounds read a version that the delta has already moved past, at times one without any updates.
-            RangeVersion earlier = store.getVersion();
             applyUpdates();
-            RangeVersion version = round % 2 == 1 ? store.getVersion() : earlier;
+            RangeVersion version = store.getVersion();
             for (Plan plan : plans) {
                 evaluator.count(plan, version, IdInterval.ALL);
             }
             evaluator.countAll(plans, version, new IdInterval(round % 2, Long.MAX_VALUE));
+            evaluator.count(sample, version, IdInterval.ALL);
             Plan plan = plans.get(round % PLAN_COUNT);
+            evaluator.countOverlaps(plans.subList(0, OVERLAP_COUNT), version, IdInterval.ALL);
             evaluator.countTags(evaluator.materialize(plan, version, IdInterval.ALL), "", null, TAG_COUNT);
             evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
         }

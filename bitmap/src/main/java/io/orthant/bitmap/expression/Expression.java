@@ -7,14 +7,41 @@ import java.util.function.Consumer;
 
 /** A parsed set expression. The parser's limits bound its depth to a few hundred nodes, so recursion over it is safe. */
 public sealed interface Expression {
-    /** The members of one tag; {@code name} is normalized. */
-    record Tag(String name) implements Expression {}
+    /** A leaf that names tags. */
+    sealed interface TagTerm extends Expression {}
 
-    /**
-     * One argument for each tag whose name starts with {@code prefix}, which may be empty. It occurs only as a direct
-     * operand of {@link Or} or {@link AtLeast}.
-     */
-    record Pattern(String prefix) implements Expression {}
+    /** The members of one tag; {@code name} is normalized. */
+    record Tag(String name) implements TagTerm {}
+
+    /** One argument for each matching tag. It occurs only as a direct operand of {@link Or} or {@link AtLeast}. */
+    sealed interface TagMatcher extends TagTerm {
+        /** Returns a text, possibly empty, with which every matching name starts. */
+        String prefix();
+    }
+
+    /** Matches every tag with the prefix. */
+    record Pattern(String prefix) implements TagMatcher {}
+
+    /** Matches the tags from {@code first} through {@code last} in the order of {@link TagNames#compareNaturally}. */
+    record TagRange(String first, String last) implements TagMatcher {
+        /** Ends before the first digit, since a number in between may have other digits or leading zeros. */
+        @Override
+        public String prefix() {
+            int length = 0;
+            while (length < Math.min(first.length(), last.length())
+                    && first.codePointAt(length) == last.codePointAt(length)
+                    && !TagNames.isDigit(first.charAt(length))) {
+                length = first.offsetByCodePoints(length, 1);
+            }
+            return first.substring(0, length);
+        }
+    }
+
+    /** The known users whose hash of ID and {@code salt} falls in the buckets {@code [fromBucket, toBucket)}. */
+    record Sample(int fromBucket, int toBucket, String salt) implements Expression {
+        /** A percentage has four decimals. */
+        public static final int BUCKET_COUNT = 1_000_000;
+    }
 
     /** All known users. */
     record All() implements Expression {}
@@ -53,7 +80,7 @@ public sealed interface Expression {
     /** Returns the direct operands. */
     default List<Expression> getChildren() {
         return switch (this) {
-            case Tag _, Pattern _, All _ -> List.of();
+            case TagTerm _, Sample _, All _ -> List.of();
             case Not not -> List.of(not.operand());
             case And and -> and.operands();
             case Or or -> or.operands();
@@ -65,29 +92,31 @@ public sealed interface Expression {
     /** Returns the distinct tag names, in order of first appearance. */
     default List<String> listTags() {
         Set<String> names = new LinkedHashSet<>();
-        visitNodes(node -> {
-            if (node instanceof Tag tag) {
+        visitTagTerms(term -> {
+            if (term instanceof Tag tag) {
                 names.add(tag.name());
             }
         });
         return List.copyOf(names);
     }
 
-    /** Returns the distinct prefixes of patterns, in order of first appearance. */
+    /** Returns the distinct prefixes of patterns and tag ranges, in order of first appearance. */
     default List<String> listPrefixes() {
         Set<String> prefixes = new LinkedHashSet<>();
-        visitNodes(node -> {
-            if (node instanceof Pattern pattern) {
-                prefixes.add(pattern.prefix());
+        visitTagTerms(term -> {
+            if (term instanceof TagMatcher matcher) {
+                prefixes.add(matcher.prefix());
             }
         });
         return List.copyOf(prefixes);
     }
 
-    private void visitNodes(Consumer<Expression> visitor) {
-        visitor.accept(this);
+    default void visitTagTerms(Consumer<TagTerm> visitor) {
+        if (this instanceof TagTerm term) {
+            visitor.accept(term);
+        }
         for (Expression child : getChildren()) {
-            child.visitNodes(visitor);
+            child.visitTagTerms(visitor);
         }
     }
 }

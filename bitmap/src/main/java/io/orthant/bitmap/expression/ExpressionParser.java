@@ -1,10 +1,12 @@
 package io.orthant.bitmap.expression;
 
 import io.orthant.bitmap.expression.Lexer.Kind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * A recursive-descent parser. Only parentheses recurse, so {@link #MAX_DEPTH} bounds the stack.
@@ -16,12 +18,15 @@ import java.util.function.Supplier;
  * not      = {NOT} primary
  * primary  = name | ALL | "(" or ")" | ANY "(" argument {"," argument} ")"
  *          | AT_LEAST "(" integer "," argument {"," argument} ")"
- * argument = pattern | or
+ *          | SAMPLE "(" percentage "," percentage "," name ")"
+ * argument = pattern | name TO name | or
  * </pre>
  */
 public final class ExpressionParser {
-    public static final int MAX_OPERANDS = 1024;
+    public static final int MAX_OPERANDS = 10_000;
     public static final int MAX_DEPTH = 64;
+
+    private static final Pattern PERCENTAGE = Pattern.compile("100(\\.0{1,4})?|\\d{1,2}(\\.\\d{1,4})?");
 
     private final Lexer lexer;
     private int operandCount;
@@ -97,7 +102,10 @@ public final class ExpressionParser {
 
     private Expression parsePrimary() {
         return switch (lexer.getKind()) {
-            case BARE_NAME, QUOTED_NAME -> acceptOperand(new Expression.Tag(normalizeValue(TagNames::normalize)));
+            case BARE_NAME, QUOTED_NAME ->
+                lexer.isWord("sample") && lexer.peekToken().getKind() == Kind.OPEN
+                        ? parseSample()
+                        : acceptOperand(new Expression.Tag(normalizeValue(TagNames::normalize)));
             case ALL -> acceptOperand(new Expression.All());
             case OPEN -> {
                 openParenthesis("");
@@ -127,7 +135,7 @@ public final class ExpressionParser {
     private int parseThreshold() {
         long threshold = 0;
         String digits = lexer.getValue();
-        if (lexer.getKind() == Kind.BARE_NAME && digits.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+        if (lexer.getKind() == Kind.BARE_NAME && digits.chars().allMatch(TagNames::isDigit)) {
             for (int index = 0; index < digits.length(); index++) {
                 // Saturating is exact: every k above the argument count gives the empty set.
                 threshold = Math.min(Integer.MAX_VALUE, threshold * 10 + (digits.charAt(index) - '0'));
@@ -136,23 +144,72 @@ public final class ExpressionParser {
         if (threshold < 1) {
             throw createMismatch("an integer k of at least 1 as the first argument of AT_LEAST", "");
         }
-        lexer.readToken();
-        if (!acceptToken(Kind.COMMA)) {
-            throw createMismatch("\",\" after k", "");
-        }
+        readCommaAfter("k");
         return (int) threshold;
     }
 
     private List<Expression> parseArguments() {
         List<Expression> arguments = new ArrayList<>();
         do {
-            arguments.add(
-                    lexer.getKind() == Kind.PATTERN
-                            ? acceptOperand(new Expression.Pattern(normalizeValue(TagNames::normalizePrefix)))
-                            : parseOr());
+            arguments.add(parseArgument());
         } while (acceptToken(Kind.COMMA));
         closeParenthesis("\",\" or \")\"");
         return arguments;
+    }
+
+    private Expression parseArgument() {
+        if (lexer.getKind() == Kind.PATTERN) {
+            return acceptOperand(new Expression.Pattern(normalizeValue(TagNames::normalizePrefix)));
+        }
+        if (!isAtName() || !lexer.peekToken().isWord("to")) {
+            return parseOr();
+        }
+        String first = normalizeValue(TagNames::normalize);
+        lexer.readToken();
+        lexer.readToken();
+        if (!isAtName()) {
+            throw createMismatch("a tag name after TO", "");
+        }
+        return acceptOperand(new Expression.TagRange(first, normalizeValue(TagNames::normalize)));
+    }
+
+    private Expression parseSample() {
+        lexer.readToken();
+        openParenthesis("SAMPLE");
+        int fromBucket = parsePercentage();
+        readCommaAfter("the first percentage");
+        int toBucket = parsePercentage();
+        if (toBucket < fromBucket) {
+            throw createMismatch("a second percentage that is not below the first", "");
+        }
+        readCommaAfter("the second percentage");
+        if (!isAtName()) {
+            throw createMismatch("a salt in quotes as the third argument of SAMPLE", "");
+        }
+        Expression sample =
+                acceptOperand(new Expression.Sample(fromBucket, toBucket, normalizeValue(TagNames::normalizePrefix)));
+        closeParenthesis("\")\" after the salt");
+        return sample;
+    }
+
+    /** Returns the current token as a number of buckets. */
+    private int parsePercentage() {
+        if (lexer.getKind() != Kind.BARE_NAME
+                || !PERCENTAGE.matcher(lexer.getValue()).matches()) {
+            throw createMismatch("a percentage from 0 to 100 with at most four decimals", "");
+        }
+        return new BigDecimal(lexer.getValue()).movePointRight(4).intValueExact();
+    }
+
+    private void readCommaAfter(String argumentName) {
+        lexer.readToken();
+        if (!acceptToken(Kind.COMMA)) {
+            throw createMismatch("\",\" after " + argumentName, "");
+        }
+    }
+
+    private boolean isAtName() {
+        return lexer.getKind() == Kind.BARE_NAME || lexer.getKind() == Kind.QUOTED_NAME;
     }
 
     private String normalizeValue(Function<String, String> normalizer) {
@@ -189,7 +246,10 @@ public final class ExpressionParser {
     private void expectAfterOperand(Kind kind, String expected) {
         if (!acceptToken(kind)) {
             String hint = switch (lexer.getKind()) {
-                case BARE_NAME -> "; a tag name with spaces needs quotes";
+                case BARE_NAME ->
+                    lexer.isWord("to")
+                            ? "; first TO last is allowed only as a whole argument of ANY(...) or AT_LEAST(k, ...), and a tag name with spaces needs quotes"
+                            : "; a tag name with spaces needs quotes";
                 case NOT -> "; write AND NOT or BUT NOT";
                 default -> "";
             };

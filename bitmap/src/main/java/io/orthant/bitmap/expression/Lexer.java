@@ -47,6 +47,19 @@ final class Lexer {
         return value;
     }
 
+    /** Returns whether the current token is {@code word}, which is a keyword only where no tag could stand. */
+    boolean isWord(String word) {
+        return kind == Kind.BARE_NAME && value.equalsIgnoreCase(word);
+    }
+
+    /** Returns a lexer at the next token, and leaves this one where it is. */
+    Lexer peekToken() {
+        Lexer next = new Lexer(text);
+        next.index = index;
+        next.readToken();
+        return next;
+    }
+
     /** Returns the current token for an error message. */
     String describeToken() {
         if (kind == Kind.END) {

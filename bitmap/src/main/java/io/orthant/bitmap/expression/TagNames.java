@@ -2,6 +2,7 @@ package io.orthant.bitmap.expression;
 
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.regex.Pattern;
 
@@ -94,6 +95,43 @@ public final class TagNames {
             }
         }
         return Integer.compare(left.length(), right.length());
+    }
+
+    /** Compares UTF-8 names: runs of ASCII digits as numbers, so that 08 equals 8, and all else by code point. */
+    public static int compareNaturally(byte[] left, byte[] right) {
+        int leftIndex = 0;
+        int rightIndex = 0;
+        while (leftIndex < left.length && rightIndex < right.length) {
+            int order;
+            if (isDigit(left[leftIndex]) && isDigit(right[rightIndex])) {
+                int leftStart = skipDigits(left, leftIndex, '0');
+                int rightStart = skipDigits(right, rightIndex, '0');
+                leftIndex = skipDigits(left, leftStart, '9');
+                rightIndex = skipDigits(right, rightStart, '9');
+                int lengthDifference = (leftIndex - leftStart) - (rightIndex - rightStart);
+                order = lengthDifference != 0
+                        ? lengthDifference
+                        : Arrays.compare(left, leftStart, leftIndex, right, rightStart, rightIndex);
+            } else {
+                order = Byte.compareUnsigned(left[leftIndex++], right[rightIndex++]);
+            }
+            if (order != 0) {
+                return order;
+            }
+        }
+        return (left.length - leftIndex) - (right.length - rightIndex);
+    }
+
+    static boolean isDigit(int character) {
+        return character >= '0' && character <= '9';
+    }
+
+    private static int skipDigits(byte[] name, int from, char maxDigit) {
+        int index = from;
+        while (index < name.length && name[index] >= '0' && name[index] <= maxDigit) {
+            index++;
+        }
+        return index;
     }
 
     /** Includes the no-break spaces, which {@link Character#isWhitespace} leaves out. */

@@ -20,7 +20,7 @@ public record TagSet(List<String> names, List<String> prefixes) {
         return new TagSet(List.of(), List.of(prefix));
     }
 
-    /** Returns the tags that {@code expression} reads. */
+    /** Returns the tags that {@code expression} reads, with the whole prefix of each tag range. */
     public static TagSet of(Expression expression) {
         return new TagSet(expression.listTags(), expression.listPrefixes());
     }

@@ -59,7 +59,16 @@ final class IdBlockEncoder {
         }
     }
 
-    private static void writeHeader(ByteSink sink, long chunkIndex, int count) {
+    /** Writes the first {@code count} of {@code values}, and their encoded {@code strings}. */
+    static void writeStrings(ByteSink sink, long chunkIndex, char[] values, int count, ByteSink strings) {
+        writeHeader(sink, chunkIndex, CHUNK_SIZE + count);
+        for (int index = 0; index < count; index++) {
+            sink.writeChar(values[index]);
+        }
+        sink.writeBytes(strings.getArray(), 0, strings.getSize());
+    }
+
+    static void writeHeader(ByteSink sink, long chunkIndex, int count) {
         sink.writeVarint(chunkIndex);
         sink.writeVarint(count - 1L);
     }

@@ -1,7 +1,10 @@
 package io.orthant.bitmap.ids;
 
 import io.orthant.bitmap.IdInterval;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * varints, then little-endian 16-bit values (up to {@link #MAX_ARRAY_CARDINALITY}), a bitset, or nothing for a full
  * chunk. Equal sets have equal bytes. Blocks are self-contained, so cutting a set at a chunk bound is a byte copy. The
  * message, batch or file that contains a set carries the format version.
+ *
+ * <p>A set may hold {@link StringId}s instead of integers. Its numbers are then their positions, which repeat if two strings
+ * collide. Such a block has {@link #CHUNK_SIZE} added to its cardinality, and its values are followed by each string's length
+ * minus one and its bytes.
  */
 public final class IdSet {
     public static final IdSet EMPTY = new IdSet(new byte[0], 0);
@@ -41,6 +48,13 @@ public final class IdSet {
         for (long userId : sorted) {
             builder.add(userId);
         }
+        return builder.build();
+    }
+
+    /** Returns the set of {@code userIds}, which may be unsorted and contain duplicates. */
+    public static IdSet ofStrings(Collection<StringId> userIds) {
+        Builder builder = new Builder();
+        userIds.stream().sorted().forEachOrdered(builder::add);
         return builder.build();
     }
 
@@ -88,6 +102,15 @@ public final class IdSet {
         return userIds;
     }
 
+    /** Returns the members of a set of string IDs, in ascending order. */
+    public List<StringId> listStrings() {
+        List<StringId> strings = new ArrayList<>();
+        for (Cursor cursor = openCursor(); cursor.next(); ) {
+            strings.addAll(cursor.readStrings());
+        }
+        return strings;
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof IdSet set && Arrays.equals(bytes, set.bytes);
@@ -112,8 +135,16 @@ public final class IdSet {
         private int payloadOffset;
         private long chunkIndex;
         private int cardinality;
+        private boolean hasStrings;
 
         Cursor() {}
+
+        /** Returns an independent cursor at the current chunk. */
+        public Cursor copy() {
+            Cursor copy = new Cursor().reset(bytes, blockOffset, end);
+            copy.next();
+            return copy;
+        }
 
         Cursor reset(byte[] bytes, int offset, int end) {
             this.bytes = bytes;
@@ -131,8 +162,45 @@ public final class IdSet {
             chunkIndex = readVarint();
             cardinality = (int) readVarint() + 1;
             payloadOffset = position;
-            position += isArray() ? cardinality * Character.BYTES : isFull() ? 0 : BITSET_BYTES;
+            hasStrings = cardinality > CHUNK_SIZE;
+            if (hasStrings) {
+                skipStrings();
+            } else {
+                position += isArray() ? cardinality * Character.BYTES : isFull() ? 0 : BITSET_BYTES;
+            }
             return true;
+        }
+
+        private void skipStrings() {
+            cardinality -= CHUNK_SIZE;
+            position += cardinality * Character.BYTES;
+            for (int index = 0; index < cardinality; index++) {
+                position = findStringEnd(position);
+            }
+        }
+
+        private int findStringEnd(int lengthOffset) {
+            return lengthOffset + 2 + Byte.toUnsignedInt(bytes[lengthOffset]);
+        }
+
+        public boolean hasStrings() {
+            return hasStrings;
+        }
+
+        /** Returns the string IDs of this chunk in ascending order; none if it holds integers. */
+        public List<StringId> readStrings() {
+            if (!hasStrings) {
+                return List.of();
+            }
+            StringId[] strings = new StringId[cardinality];
+            int offset = payloadOffset + cardinality * Character.BYTES;
+            for (int index = 0; index < cardinality; index++) {
+                int stringEnd = findStringEnd(offset);
+                strings[index] =
+                        new StringId(getBaseId() + getValue(index), Arrays.copyOfRange(bytes, offset + 1, stringEnd));
+                offset = stringEnd;
+            }
+            return List.of(strings);
         }
 
         public long getChunkIndex() {
@@ -150,11 +218,11 @@ public final class IdSet {
 
         /** Returns whether {@link #getValue} applies to this chunk; otherwise {@link #getWord} does. */
         public boolean isArray() {
-            return cardinality <= MAX_ARRAY_CARDINALITY;
+            return cardinality <= MAX_ARRAY_CARDINALITY || hasStrings;
         }
 
         public boolean isFull() {
-            return cardinality == CHUNK_SIZE;
+            return cardinality == CHUNK_SIZE && !hasStrings;
         }
 
         public char getValue(int index) {
@@ -218,6 +286,16 @@ public final class IdSet {
             }
         }
 
+        /** Returns the array that holds the chunk, not a copy. */
+        public byte[] getBytes() {
+            return bytes;
+        }
+
+        /** Returns the offset of the chunk's values or words in {@link #getBytes}. */
+        public int getPayloadOffset() {
+            return payloadOffset;
+        }
+
         int getBlockOffset() {
             return blockOffset;
         }
@@ -273,6 +351,11 @@ public final class IdSet {
 
         private int pendingCount;
 
+        /** The encoded strings of the pending values, if they are positions. */
+        private final ByteSink pendingStrings = new ByteSink(0);
+
+        private @Nullable StringId lastString;
+
         public Builder() {
             this(64);
         }
@@ -291,11 +374,45 @@ public final class IdSet {
                 return this;
             } else if (value < pendingValues[pendingCount - 1]) {
                 throw new IllegalArgumentException("userId " + userId + " is below an earlier ID");
-            } else if (pendingCount == pendingValues.length) {
-                pendingValues = Arrays.copyOf(pendingValues, pendingCount * 2);
             }
-            pendingValues[pendingCount++] = value;
+            appendValue(value);
             return this;
+        }
+
+        /** Like {@link #add(long)}. A set must not mix integers and strings. */
+        public Builder add(StringId userId) {
+            long chunkIndex = userId.getPosition() >>> IdInterval.CHUNK_BITS;
+            if (chunkIndex != lastChunkIndex || lastString == null) {
+                beginChunk(chunkIndex);
+            } else if (userId.equals(lastString)) {
+                return this;
+            } else if (userId.compareTo(lastString) < 0) {
+                throw new IllegalArgumentException("userId '" + userId + "' is below an earlier ID");
+            }
+            lastString = userId;
+            appendValue((char) userId.getPosition());
+            pendingStrings.writeByte(userId.getUtf8().length - 1);
+            pendingStrings.writeBytes(userId.getUtf8(), 0, userId.getUtf8().length);
+            return this;
+        }
+
+        /**
+         * Adds the first {@code count} IDs of the current chunk of {@code cursor}, and any further strings at the position of the
+         * last one. Returns the number of added IDs.
+         */
+        public int addFirstIds(Cursor cursor, int count) {
+            char[] values = new char[cursor.cardinality];
+            cursor.copyValues(values);
+            int addedCount = count;
+            while (addedCount > 0 && addedCount < values.length && values[addedCount] == values[addedCount - 1]) {
+                addedCount++;
+            }
+            if (cursor.hasStrings) {
+                cursor.readStrings().subList(0, addedCount).forEach(this::add);
+            } else {
+                addChunk(cursor.chunkIndex, values, addedCount);
+            }
+            return addedCount;
         }
 
         /** Adds the bits of the 1,024 {@code words}, which may all be zero. */
@@ -314,14 +431,20 @@ public final class IdSet {
 
         /** Adds the current chunk of {@code cursor}. */
         public Builder addChunk(Cursor cursor) {
-            beginChunk(cursor.chunkIndex);
-            sink.writeBytes(cursor.bytes, cursor.blockOffset, cursor.position - cursor.blockOffset);
+            return addChunk(cursor.chunkIndex, cursor);
+        }
+
+        /** Adds the values of the current chunk of {@code cursor} as the chunk {@code chunkIndex}. */
+        public Builder addChunk(long chunkIndex, Cursor cursor) {
+            beginChunk(chunkIndex);
+            IdBlockEncoder.writeHeader(sink, chunkIndex, cursor.cardinality + (cursor.hasStrings ? CHUNK_SIZE : 0));
+            sink.writeBytes(cursor.bytes, cursor.payloadOffset, cursor.position - cursor.payloadOffset);
             cardinality += cursor.cardinality;
             return this;
         }
 
         /** Adds a chunk whose validated array or bitset is at the start of {@code payload}. */
-        void addEncodedChunk(long chunkIndex, int count, byte[] payload) {
+        public void addEncodedChunk(long chunkIndex, int count, byte[] payload) {
             beginChunk(chunkIndex);
             IdBlockEncoder.writePayload(sink, chunkIndex, count, payload);
             cardinality += count;
@@ -333,7 +456,7 @@ public final class IdSet {
 
         /** Returns the encoded size so far, to within a block header. */
         public int getByteCount() {
-            return sink.getSize() + Math.min(pendingCount * Character.BYTES, BITSET_BYTES);
+            return sink.getSize() + Math.min(pendingCount * Character.BYTES, BITSET_BYTES) + pendingStrings.getSize();
         }
 
         public IdSet build() {
@@ -345,15 +468,31 @@ public final class IdSet {
         ByteSink finishBlocks() {
             int count = pendingCount;
             pendingCount = 0;
-            cardinality += IdBlockEncoder.writeValues(sink, lastChunkIndex, pendingValues, count);
+            cardinality += count;
+            if (lastString == null) {
+                IdBlockEncoder.writeValues(sink, lastChunkIndex, pendingValues, count);
+            } else {
+                IdBlockEncoder.writeStrings(sink, lastChunkIndex, pendingValues, count, pendingStrings);
+                pendingStrings.clear();
+                lastString = null;
+            }
             return sink;
         }
 
         void reset() {
             sink.clear();
+            pendingStrings.clear();
+            lastString = null;
             cardinality = 0;
             pendingCount = 0;
             lastChunkIndex = -1;
+        }
+
+        private void appendValue(char value) {
+            if (pendingCount == pendingValues.length) {
+                pendingValues = Arrays.copyOf(pendingValues, pendingCount * 2);
+            }
+            pendingValues[pendingCount++] = value;
         }
 
         private void beginChunk(long chunkIndex) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orthant.bitmap.IdInterval;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +41,6 @@ public final class UpdateBatch {
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final Kind[] KINDS = Kind.values();
 
-    /** Covers 500 million consecutive IDs. */
-    private static final int CHUNK_CACHE_SIZE = 8192;
-
     private final byte[] bytes;
 
     private UpdateBatch(byte[] bytes) {
@@ -78,27 +74,16 @@ public final class UpdateBatch {
         return new Cursor(bytes);
     }
 
-    /** Returns the number of different chunks that the updates touch. */
-    public int countDistinctChunks() {
-        // A small cache removes the repetitions of dense IDs, so that only isolated ones are sorted.
-        long[] recent = new long[CHUNK_CACHE_SIZE];
-        Arrays.fill(recent, -1);
-        LongStream.Builder candidates = LongStream.builder();
+    /** Returns whether all IDs are strings, or all are integers if {@code areStrings} is false. */
+    public boolean hasOnlyIds(boolean areStrings) {
         for (Cursor cursor = openCursor(); cursor.next(); ) {
             for (IdSet.Cursor ids = cursor.getIds(); ids.next(); ) {
-                int slot = (int) ids.getChunkIndex() & (CHUNK_CACHE_SIZE - 1);
-                if (recent[slot] != ids.getChunkIndex()) {
-                    recent[slot] = ids.getChunkIndex();
-                    candidates.add(ids.getChunkIndex());
+                if (ids.hasStrings() != areStrings) {
+                    return false;
                 }
             }
         }
-        long[] sorted = candidates.build().sorted().toArray();
-        int count = 0;
-        for (int index = 0; index < sorted.length; index++) {
-            count += index == 0 || sorted[index] != sorted[index - 1] ? 1 : 0;
-        }
-        return count;
+        return true;
     }
 
     /** Throws {@link IllegalArgumentException} unless all updates are complete and their chunks in {@code bounds}. */
@@ -296,6 +281,15 @@ public final class UpdateBatch {
             return this;
         }
 
+        /** Appends the kind and tag of {@code update} with other IDs, and resets {@code ids}. */
+        public Builder appendWithIds(Cursor update, IdSet.Builder ids) {
+            ByteSink blocks = ids.finishBlocks();
+            copyKindAndTag(update);
+            writeIds(blocks.getArray(), 0, blocks.getSize(), ids.getCardinality());
+            ids.reset();
+            return this;
+        }
+
         public Builder appendAll(UpdateBatch batch) {
             sink.writeBytes(batch.bytes, HEADER_BYTES, batch.bytes.length - HEADER_BYTES);
             pairCount += batch.getPairCount();
@@ -329,9 +323,13 @@ public final class UpdateBatch {
                 sink.writeBytes(update.bytes, update.offset, update.end - update.offset);
                 pairCount += idCount;
             } else {
-                sink.writeBytes(update.bytes, update.offset, update.tagOffset + update.tagLength - update.offset);
+                copyKindAndTag(update);
                 writeIds(update.bytes, idsOffset, idsEnd - idsOffset, idCount);
             }
+        }
+
+        private void copyKindAndTag(Cursor update) {
+            sink.writeBytes(update.bytes, update.offset, update.tagOffset + update.tagLength - update.offset);
         }
 
         private void writeHeader() {

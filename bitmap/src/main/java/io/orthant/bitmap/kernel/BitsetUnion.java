@@ -36,10 +36,10 @@ public final class BitsetUnion {
     }
 
     /**
-     * Overwrites {@code target} with the union of the sources, each {@code chunkCount} contiguous bitsets. There must be one,
+     * Overwrites {@code target} with the union of the sources, each {@code tileCount} contiguous bitsets. There must be one,
      * and only the first may be the target. Resets this union.
      */
-    public void writeTo(long target, int chunkCount) {
+    public void writeTo(long target, int tileCount) {
         // A repeated source is read from the L1 cache.
         Arrays.fill(sources, count, count + WIDE_STREAMS, sources[count - 1]);
         for (int from = 0; ; ) {
@@ -48,9 +48,9 @@ public final class BitsetUnion {
             boolean isWide = remainingCount > NARROW_STREAMS
                     && (remainingCount <= WIDE_STREAMS || remainingCount > WIDE_STREAMS + 2);
             if (isWide) {
-                uniteWide(target, sources, from, chunkCount);
+                uniteWide(target, sources, from, tileCount);
             } else {
-                uniteNarrow(target, sources, from, chunkCount);
+                uniteNarrow(target, sources, from, tileCount);
             }
             from += (isWide ? WIDE_STREAMS : NARROW_STREAMS) - 1;
             if (from >= count - 1) {
@@ -61,13 +61,13 @@ public final class BitsetUnion {
         }
     }
 
-    private static void uniteNarrow(long target, long[] sources, int from, int chunkCount) {
+    private static void uniteNarrow(long target, long[] sources, int from, int tileCount) {
         long stream0 = sources[from] & ADDRESS_MASK;
         long stream1 = sources[from + 1] & ADDRESS_MASK;
         long stream2 = sources[from + 2] & ADDRESS_MASK;
         long stream3 = sources[from + 3] & ADDRESS_MASK;
         long output = target & ADDRESS_MASK;
-        for (int offset = 0; offset < (chunkCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < (tileCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER)
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER))
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER))
@@ -76,7 +76,7 @@ public final class BitsetUnion {
         }
     }
 
-    private static void uniteWide(long target, long[] sources, int from, int chunkCount) {
+    private static void uniteWide(long target, long[] sources, int from, int tileCount) {
         long stream0 = sources[from] & ADDRESS_MASK;
         long stream1 = sources[from + 1] & ADDRESS_MASK;
         long stream2 = sources[from + 2] & ADDRESS_MASK;
@@ -86,7 +86,7 @@ public final class BitsetUnion {
         long stream6 = sources[from + 6] & ADDRESS_MASK;
         long stream7 = sources[from + 7] & ADDRESS_MASK;
         long output = target & ADDRESS_MASK;
-        for (int offset = 0; offset < (chunkCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < (tileCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
             LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER)
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER))
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER))

@@ -24,61 +24,38 @@ public final class Bitsets {
     /** A cache line, so that no vector load spans two. */
     public static final int ALIGNMENT = 64;
 
-    /** A read-only bitset with every bit set. */
-    public static final long FULL =
-            Arena.global().allocate(BYTES, ALIGNMENT).fill((byte) -1).address();
+    /** A read-only bitset without members. */
+    public static final long EMPTY = Arena.global().allocate(BYTES, ALIGNMENT).address();
 
     /** The most contiguous bitsets per operand that a {@link BitsetUnion} or a {@link FusedPass} takes. More gain nothing. */
-    public static final int MAX_SPAN_CHUNKS = 4;
+    public static final int MAX_SPAN_TILES = 4;
 
-    /** Changes no valid chunk count, but bounds a loop for the JIT, which compiles it better (journal/evaluator.md). */
-    static final int SPAN_MASK = 2 * MAX_SPAN_CHUNKS - 1;
+    /** Changes no valid tile count, but bounds a loop for the JIT, which compiles it better (journal/evaluator.md). */
+    static final int SPAN_MASK = 2 * MAX_SPAN_TILES - 1;
 
     static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     static final int VECTOR_BYTES = SPECIES.vectorByteSize();
 
+    private static final int VECTOR_BITS = VECTOR_BYTES * Byte.SIZE;
+
+    /** The index of each lane's first bit in a vector. */
+    private static final long[] LANE_STARTS =
+            LongVector.zero(SPECIES).addIndex(Long.SIZE).toArray();
+
     private Bitsets() {}
 
-    public static void clear(long target) {
-        LongVector zero = LongVector.zero(SPECIES);
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
-            zero.intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
+    /** Clears {@code tileCount} contiguous bitsets. */
+    public static void clear(long target, int tileCount) {
+        for (int tile = 0; tile < tileCount; tile++) {
+            fill(target + (long) tile * BYTES, 0);
         }
     }
 
-    public static void copy(long target, long source) {
+    /** Sets every word of {@code target} to {@code word}. */
+    public static void fill(long target, long word) {
+        LongVector words = LongVector.broadcast(SPECIES, word);
         for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
-            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER)
-                    .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
-        }
-    }
-
-    public static void addAll(long target, long source) {
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
-            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER)
-                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER))
-                    .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
-        }
-    }
-
-    public static void removeAll(long target, long source) {
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
-            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (source & ADDRESS_MASK) + offset, ORDER)
-                    .not()
-                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER))
-                    .intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
-        }
-    }
-
-    /** A half adder per bit: leaves the sum in {@code digit} and the new carry in {@code carry}. */
-    public static void addCarry(long digit, long carry) {
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
-            long digitAddress = (digit & ADDRESS_MASK) + offset;
-            long carryAddress = (carry & ADDRESS_MASK) + offset;
-            LongVector digits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digitAddress, ORDER);
-            LongVector carries = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, carryAddress, ORDER);
-            digits.lanewise(VectorOperators.XOR, carries).intoMemorySegment(ADDRESS_SPACE, digitAddress, ORDER);
-            digits.and(carries).intoMemorySegment(ADDRESS_SPACE, carryAddress, ORDER);
+            words.intoMemorySegment(ADDRESS_SPACE, (target & ADDRESS_MASK) + offset, ORDER);
         }
     }
 
@@ -122,12 +99,12 @@ public final class Bitsets {
         return (int) counts.reduceLanes(VectorOperators.ADD);
     }
 
-    public static int countIntersection(long bitset, long[] words) {
+    public static int countIntersection(long bitset, long[] words, int offset) {
         LongVector counts = LongVector.zero(SPECIES);
         for (int index = 0; index < WORDS; index += SPECIES.length()) {
             long address = (bitset & ADDRESS_MASK) + (long) index * Long.BYTES;
             counts = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER)
-                    .and(LongVector.fromArray(SPECIES, words, index))
+                    .and(LongVector.fromArray(SPECIES, words, offset + index))
                     .lanewise(VectorOperators.BIT_COUNT)
                     .add(counts);
         }
@@ -145,32 +122,34 @@ public final class Bitsets {
         Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) | 1 << value);
     }
 
-    /** Overwrites the bit of {@code value} with {@code bit}, which is 0 or 1. */
-    public static void putBit(long bitset, int value, int bit) {
-        Memory.putInt(bitset, value >>> 5, (Memory.getInt(bitset, value >>> 5) & ~(1 << value)) | bit << value);
-    }
-
-    /** Sets the bits from {@code first} through {@code last}. */
-    public static void setRange(long bitset, int first, int last) {
-        long address = bitset + (long) (first >>> 6) * Long.BYTES;
-        long lastAddress = bitset + (long) (last >>> 6) * Long.BYTES;
-        long bits = Memory.getLong(address) | -1L << first;
-        long oldLastWord = Memory.getLong(lastAddress);
-        for (int count = (last >>> 6) - (first >>> 6); count > 0; count--) {
-            Memory.putLong(address, bits);
-            address += Long.BYTES;
-            bits = -1L;
-        }
-        Memory.putLong(lastAddress, oldLastWord | (bits & -1L >>> ~last));
-    }
-
-    /** Writes the set values to {@code values} from {@code offset} on, in ascending order. */
-    public static void copyValues(long bitset, char[] values, int offset) {
-        int position = offset;
-        for (int index = 0; index < WORDS; index++) {
-            for (long word = Memory.getLong(bitset + (long) index * Long.BYTES); word != 0; word &= word - 1) {
-                values[position++] = (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word));
-            }
+    /**
+     * Sets the bits of {@code count} runs, each a first and a last 32-bit row, in the contiguous bitsets of the rows from
+     * {@code firstRow} through {@code lastRow}. Every run must overlap those. Each iteration fills one vector of one run, since
+     * the end of an inner loop per run would be mispredicted.
+     */
+    public static void setRuns(long bitsets, int firstRow, int lastRow, long bounds, int count) {
+        LongVector ones = LongVector.broadcast(SPECIES, -1L);
+        LongVector zero = LongVector.zero(SPECIES);
+        LongVector laneStarts = LongVector.fromArray(SPECIES, LANE_STARTS, 0);
+        for (int index = 0, filledBits = 0; index < 2 * count; ) {
+            int runStart = Math.max(Memory.getInt(bounds, index), firstRow) - firstRow;
+            int vectorStart = (runStart & -VECTOR_BITS) + filledBits;
+            long first = runStart - (long) vectorStart;
+            long last = Math.min(Memory.getInt(bounds, index + 1), lastRow) - (long) firstRow - vectorStart;
+            LongVector lowZeros =
+                    LongVector.broadcast(SPECIES, first).sub(laneStarts).max(zero);
+            LongVector highZeros = LongVector.broadcast(SPECIES, Long.SIZE - 1 - last)
+                    .add(laneStarts)
+                    .max(zero);
+            long address = (bitsets + (vectorStart >>> 3)) & ADDRESS_MASK;
+            ones.lanewise(VectorOperators.LSHL, lowZeros)
+                    .and(ones.lanewise(VectorOperators.LSHR, highZeros))
+                    .blend(zero, lowZeros.or(highZeros).compare(VectorOperators.GT, Long.SIZE - 1L))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER))
+                    .intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+            int continuationMask = (int) (VECTOR_BITS - 1 - last) >> 31;
+            filledBits = (filledBits + VECTOR_BITS) & continuationMask;
+            index += 2 & ~continuationMask;
         }
     }
 }

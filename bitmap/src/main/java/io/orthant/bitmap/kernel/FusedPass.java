@@ -40,16 +40,16 @@ public final class FusedPass {
     /**
      * Returns the cardinality of the result, writes it to {@code target} unless that is 0, and resets this pass.
      *
-     * @param chunkCount the number of contiguous bitsets at each operand and at the target
+     * @param tileCount the number of contiguous bitsets at each operand and at the target
      */
-    public int execute(long target, int chunkCount) {
+    public int execute(long target, int tileCount) {
         int cardinality = 0;
         if (count == 1 && !isLastNegated && target == 0) {
-            for (int index = 0; index < chunkCount; index++) {
+            for (int index = 0; index < tileCount; index++) {
                 cardinality += Bitsets.count(operands[0] + (long) index * Bitsets.BYTES);
             }
         } else {
-            cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target, chunkCount);
+            cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target, tileCount);
         }
         reset();
         return cardinality;
@@ -66,7 +66,7 @@ public final class FusedPass {
      */
     @SuppressWarnings("LabelledBreakTarget") // One condition per operand compiles to slower code.
     private static int combineOperands(
-            long[] operands, int count, int clauseEnds, long negationBits, long target, int chunkCount) {
+            long[] operands, int count, int clauseEnds, long negationBits, long target, int tileCount) {
         long stream0 = operands[0] & ADDRESS_MASK;
         long stream1 = operands[1] & ADDRESS_MASK;
         long stream2 = operands[2] & ADDRESS_MASK;
@@ -86,7 +86,7 @@ public final class FusedPass {
         LongVector ones = LongVector.broadcast(SPECIES, -1L);
         LongVector negation = LongVector.broadcast(SPECIES, negationBits);
         LongVector counts = LongVector.zero(SPECIES);
-        for (int offset = 0; offset < (chunkCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0; offset < (tileCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
             LongVector result = ones;
             LongVector union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER);
             clauses:

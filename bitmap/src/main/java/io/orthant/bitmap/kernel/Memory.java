@@ -53,11 +53,11 @@ public final class Memory {
         ADDRESS_SPACE.set(JAVA_CHAR_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Character.BYTES, (char) value);
     }
 
-    static int getInt(long base, int index) {
+    public static int getInt(long base, int index) {
         return ADDRESS_SPACE.get(JAVA_INT_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Integer.BYTES);
     }
 
-    static void putInt(long base, int index, int value) {
+    public static void putInt(long base, int index, int value) {
         ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Integer.BYTES, value);
     }
 
@@ -72,11 +72,6 @@ public final class Memory {
             sum |= ADDRESS_SPACE.get(JAVA_INT_UNALIGNED, (address & ADDRESS_MASK) + offset);
         }
         return sum;
-    }
-
-    /** The extents may overlap. */
-    static void move(long target, long source, long byteCount) {
-        MemorySegment.copy(ADDRESS_SPACE, source, ADDRESS_SPACE, target, byteCount);
     }
 
     public static void read(long address, byte[] target, int offset, int count) {

@@ -3,65 +3,54 @@ package io.orthant.bitmap.kernel;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** A stack of blocks of native memory, for one thread. It keeps the memory alive while it is reachable. */
+/** A stack of native memory, for one thread at a time. It keeps the memory alive while it is reachable. */
 public final class Scratch {
-    /** The extra cache lines take the overrun of {@link ValueLists#copy}, and spread blocks over the L1 sets. */
-    private static final int PADDING_BYTES = 5 * Bitsets.ALIGNMENT;
+    /** The extra cache lines take the overrun of vector stores, and spread bitsets over the L1 sets. */
+    public static final int PADDING_BYTES = 5 * Bitsets.ALIGNMENT;
 
-    /** Enough for a typical query in one allocation. */
-    private static final int BLOCKS_PER_ALLOCATION = 8;
+    /** Enough for a typical query. */
+    private static final int MIN_SEGMENT_BYTES = 512 << 10;
 
-    private final List<MemorySegment> allocations = new ArrayList<>();
-    private final int blockStride;
-    private long[] addresses = new long[0];
-    private int depth;
+    private final List<MemorySegment> segments = new ArrayList<>();
 
-    /** Each block holds one bitset. */
-    public Scratch() {
-        this(1);
-    }
+    /** The index of the current segment, above the 32-bit offset of its first free byte. */
+    private long position;
 
-    public Scratch(int bitsetsPerBlock) {
-        blockStride = bitsetsPerBlock * Bitsets.BYTES + PADDING_BYTES;
-    }
-
-    /** Returns a block with undefined content. */
-    public long push() {
-        if (depth == addresses.length) {
-            allocateBlocks();
+    /** Returns memory of undefined content that starts at a cache line and is followed by {@link #PADDING_BYTES}. */
+    public long allocate(long byteCount) {
+        int size = Math.toIntExact((byteCount + PADDING_BYTES + Bitsets.ALIGNMENT - 1) & -Bitsets.ALIGNMENT);
+        while (true) {
+            int index = (int) (position >>> Integer.SIZE);
+            if (index == segments.size()) {
+                long doubledSize = (long) MIN_SEGMENT_BYTES << index;
+                segments.add(Arena.ofAuto().allocate(Math.max(size, doubledSize), Bitsets.ALIGNMENT));
+            }
+            MemorySegment segment = segments.get(index);
+            long offset = (int) position;
+            if (offset + size <= segment.byteSize()) {
+                position += size;
+                return segment.address() + offset;
+            }
+            position = (index + 1L) << Integer.SIZE;
         }
-        return addresses[depth++];
     }
 
-    /** Returns an empty bitset. */
-    public long pushCleared() {
-        long block = push();
-        Bitsets.clear(block);
-        return block;
+    public long getPosition() {
+        return position;
     }
 
-    public int getDepth() {
-        return depth;
+    /** Releases what was allocated since {@link #getPosition} returned {@code earlierPosition}. */
+    public void releaseTo(long earlierPosition) {
+        position = earlierPosition;
     }
 
-    /** Releases the blocks that were pushed since {@link #getDepth} returned {@code earlierDepth}. */
-    public void popTo(int earlierDepth) {
-        depth = earlierDepth;
-    }
-
-    public void pop() {
-        depth--;
-    }
-
-    private void allocateBlocks() {
-        MemorySegment memory = Arena.ofAuto().allocate((long) BLOCKS_PER_ALLOCATION * blockStride, Bitsets.ALIGNMENT);
-        allocations.add(memory);
-        addresses = Arrays.copyOf(addresses, depth + BLOCKS_PER_ALLOCATION);
-        for (int index = 0; index < BLOCKS_PER_ALLOCATION; index++) {
-            addresses[depth + index] = memory.address() + (long) index * blockStride;
+    /** Releases everything, and leaves the segments above {@code maxSegmentBytes} to the garbage collector. */
+    public void releaseAll(long maxSegmentBytes) {
+        position = 0;
+        while (!segments.isEmpty() && segments.getLast().byteSize() > maxSegmentBytes) {
+            segments.removeLast();
         }
     }
 }

@@ -1,7 +1,6 @@
 /**
- * The inner loops over one chunk of 65,536 IDs, on raw addresses of mapped files and of per-thread scratch memory.
+ * The inner loops, on raw addresses of resident tags and of scratch memory. A <em>tile</em> is 65,536 consecutive rows.
  *
- * <p>Nothing here checks bounds or keeps memory alive. A caller validates each extent once, and keeps the owner of the
- * memory reachable until its last access. Only {@code storage} and {@code evaluation} may use this package.
+ * <p>Nothing here checks bounds or keeps memory alive. A caller keeps the owner of the memory retained until its last access.
  */
 package io.orthant.bitmap.kernel;

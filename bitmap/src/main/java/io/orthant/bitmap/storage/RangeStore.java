@@ -4,76 +4,60 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.Scratch;
-import java.util.Arrays;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.RowDictionary;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mutable state of one range: its files and its heap deltas. One thread at a time may use it, while any number read
- * its versions. It does no I/O, and its logical content depends only on the sequence of changes.
+ * The mutable tags of one range. One thread at a time may use it, while any number read the versions that they have
+ * retained. Its logical content depends only on the sequence of changes. If a change throws, the store must be closed.
  */
-public final class RangeStore {
-    /** A delta file above this fraction of the base file is worth a compaction; it also bounds the wasted space. */
-    private static final double COMPACTION_DELTA_RATIO = 1.0 / 8;
+public final class RangeStore implements AutoCloseable {
+    /** Applying a batch of at most this many pairs reads no file. */
+    public static final int MAX_NON_BLOCKING_PAIR_COUNT = TagWriter.MAX_COLD_EDIT_COUNT;
 
-    /** Above this fraction of the base file, a delta file would cost nearly as much to write as a compaction. */
-    private static final double MAX_DELTA_RATIO = 1.0 / 2;
+    private final EvictionClock evictionClock = new EvictionClock();
 
-    /** Below this size the fixed parts of a file dominate, and the ratios mean nothing. */
-    private static final long MIN_COMPACTION_BYTES = 64 << 10;
+    /** The changes since the running checkpoint began, if it renumbers the rows. */
+    private final List<Consumer<RangeContent>> changesToReplay = new ArrayList<>();
 
-    private List<SegmentFile> files;
-    /** Its layers are the files, any deltas from a split or of the running checkpoint, and the delta that takes changes. */
+    private long replayBytes;
+    private RangeContent content;
     private RangeVersion version;
-
     private @Nullable Checkpoint runningCheckpoint;
-    /** The fraction of a file from before a split that belongs to this range. */
-    private double sharedFileShare;
-    /** The estimated bytes of heap deltas that belong to the other half of a split. */
-    private long foreignDeltaBytes;
-    /** The part of {@link #foreignDeltaBytes} that the running checkpoint releases. */
-    private long frozenForeignBytes;
-    /** The bytes of delta files since the last compaction, or since the store was opened. */
-    private long writtenDeltaBytes;
+    private boolean isClosed;
 
-    private RangeStore(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {
-        this.files = List.copyOf(files);
-        version = createVersion(interval, this.files, deltas);
-        sharedFileShare = computeSharedFileShare(interval, this.files);
+    private RangeStore(RangeContent content) {
+        this.content = content;
+        version = new RangeVersion(content);
     }
 
-    /**
-     * Opens the state that a checkpoint left.
-     *
-     * @param interval has chunk bounds; data of the files outside it is ignored
-     * @param files oldest first; none for an empty range
-     */
-    public static RangeStore open(IdInterval interval, List<SegmentFile> files) {
+    /** Returns an empty store. {@code interval} must have chunk bounds. */
+    public static RangeStore create(NativeHeap heap, IdInterval interval) {
         if (interval.isEmpty() || !isChunkBound(interval.firstId()) || !isChunkBound(interval.lastId() + 1)) {
             throw new IllegalArgumentException("interval " + interval + " is empty or its bounds are not chunk bounds");
         }
-        if (files.size() > TagCursor.MAX_LAYERS - 2) {
-            throw new IllegalArgumentException("too many segment files: " + files.size());
-        }
-        return new RangeStore(interval, files, List.of(new Delta(0)));
+        return new RangeStore(new RangeContent(heap, interval, RowDictionary.create(heap, interval)));
     }
 
-    /** Applies a batch whose IDs lie inside the range. If this throws, the store must be discarded. */
+    /** Returns the current version without a reference: unless the caller retains it, the next change invalidates it. */
+    public RangeVersion getVersion() {
+        return version;
+    }
+
+    /** Applies a batch whose IDs lie inside the range. */
     public void apply(UpdateBatch batch) {
         apply(batch, List.of());
     }
 
     /** Like {@link #apply(UpdateBatch)}, but an update of a tag in {@code stagedTargets} also changes its staged copy. */
     public void apply(UpdateBatch batch, List<TagSet> stagedTargets) {
-        try (DeltaWriter writer = new DeltaWriter(version)) {
-            writer.apply(batch, stagedTargets);
-            version = writer.finish();
-        }
+        applyChange(batch.getBytes().length, target -> new BatchWriter(target, stagedTargets).applyBatch(batch));
     }
 
     /**
@@ -81,31 +65,18 @@ public final class RangeStore {
      * become known users. Deleting a user removes it from the staged copies too.
      */
     public void stageUpdates(UpdateBatch batch) {
-        try (DeltaWriter writer = new DeltaWriter(version)) {
-            for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-                writer.stageUpdate(TagKey.of(update.getTag()), update);
-            }
-            version = writer.finish();
-        }
+        applyChange(batch.getBytes().length, target -> new StagedTags(target).stageUpdates(batch));
     }
 
     /**
      * Adds the IDs of each update to the staged copy that {@code getCopyName} returns for its tag, except for the members of the
-     * staged copies that {@code listMasks} returns.
+     * staged copies that {@code listMasks} returns. Both functions must be pure.
      */
     public void stageAdditions(
             UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
-        try (DeltaWriter writer = new DeltaWriter(version)) {
-            for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-                List<TagKey> maskKeys = listMasks.apply(update.getTag()).stream()
-                        .map(mask -> TagKey.of(mask).toStagedKey())
-                        .filter(version::hasTag)
-                        .toList();
-                writer.addUnmaskedMembers(
-                        TagKey.of(getCopyName.apply(update.getTag())).toStagedKey(), update.getIds(), maskKeys);
-            }
-            version = writer.finish();
-        }
+        applyChange(
+                batch.getBytes().length,
+                target -> new StagedTags(target).stageAdditions(batch, getCopyName, listMasks));
     }
 
     /** Makes the selected users the staged copy of {@code tag}. */
@@ -114,140 +85,132 @@ public final class RangeStore {
     }
 
     public long countStagedMembers(String tag) {
-        return countMembers(version, TagKey.of(tag).toStagedKey());
+        return countMembers(TagKey.of(tag).toStagedKey());
     }
 
     public void switchToStaged(TagSwitch tagSwitch) {
-        version = StagedTags.switchTags(version, tagSwitch);
+        applyChange(0, target -> new StagedTags(target).switchTags(tagSwitch));
     }
 
     public void discardStaged(TagSet targets) {
-        version = StagedTags.discardTags(version, targets);
+        applyChange(0, target -> new StagedTags(target).discardTags(targets));
     }
 
     /** Replaces the members of {@code tag} with the selected users, and returns their count. */
     public long saveTag(String tag, Selector selector) {
-        return replaceTag(TagKey.of(tag), selector);
-    }
-
-    private long replaceTag(TagKey key, Selector selector) {
-        IdSet users = selector.selectAll(version);
-        try (DeltaWriter writer = new DeltaWriter(version)) {
-            writer.replaceTag(key, users);
-            version = writer.finish();
-        }
-        return users.getCardinality();
-    }
-
-    public RangeVersion getVersion() {
-        return version;
+        replaceTag(TagKey.of(tag), selector);
+        return countMembers(TagKey.of(tag));
     }
 
     /**
-     * Shrinks this range to the IDs below {@code atId} and returns a store for the others. Both share the files and the
-     * heap deltas until their next checkpoint, so nothing is copied, and know all tags. A running checkpoint stays with this store, and its file also covers the other half.
+     * Shrinks this range to the IDs below {@code atId} and returns a store for the others. Both share all tags and hide the
+     * other's rows until they are renumbered. A running checkpoint stays with this store.
      */
     public RangeStore splitOff(long atId) {
         IdInterval interval = version.getInterval();
         if (!isChunkBound(atId) || atId <= interval.firstId() || atId > interval.lastId()) {
             throw new IllegalArgumentException("atId " + atId + " is not a chunk bound inside " + interval);
         }
-        IdInterval left = new IdInterval(interval.firstId(), atId - 1);
-        IdInterval right = new IdInterval(atId, interval.lastId());
-        if (version.layers.length > TagCursor.MAX_LAYERS - 2) {
-            throw new IllegalStateException(
-                    interval + " needs a checkpoint: it has " + version.layers.length + " layers");
-        }
-        List<Delta> deltas = listDeltas();
-        RangeStore other = new RangeStore(right, files, addEmptyDelta(deltas));
-        long userCount = Math.max(1, countKnownUsers(version));
-        double rightShare = (double) countKnownUsers(other.version) / (double) userCount;
-        long rightBytes = (long) (rightShare * (double) (getDeltaBytes() - foreignDeltaBytes));
-        other.foreignDeltaBytes = getDeltaBytes() - rightBytes;
-        foreignDeltaBytes += rightBytes;
-        if (runningCheckpoint != null) {
-            long frozenBytes = getDeltaBytes() - deltas.getLast().getByteCount();
-            frozenForeignBytes += (long) (rightShare * (double) (frozenBytes - frozenForeignBytes));
-        }
-        version = createVersion(left, files, deltas);
-        sharedFileShare = computeSharedFileShare(left, files);
-        return other;
+        RangeStore right = new RangeStore(version.getContent().fork());
+        right.restrictInterval(new IdInterval(atId, interval.lastId()));
+        restrictInterval(new IdInterval(interval.firstId(), atId - 1));
+        return right;
     }
 
-    /** Returns the files, oldest first. */
-    public List<SegmentFile> getFiles() {
-        return files;
+    /** Evicts about {@code targetBytes} of saved tags that no query has read since the last call, and returns their bytes. */
+    public long evictTags(long targetBytes) {
+        long[] evictedBytes = {0};
+        editContent(target -> evictedBytes[0] = evictionClock.evictTags(target, targetBytes));
+        return evictedBytes[0];
     }
 
-    /** Returns an estimate of the heap that a checkpoint would release. */
-    public long getDeltaBytes() {
-        long byteCount = 0;
-        for (int index = files.size(); index < version.layers.length; index++) {
-            byteCount += ((Delta) version.layers[index]).getByteCount();
-        }
-        return byteCount;
+    /** Returns what the last checkpoint saved, or null if there was none. */
+    public @Nullable TagSource getSource() {
+        return content.source;
     }
 
-    /** Returns an estimate of the bytes inside the range's bounds, in files and on the heap. */
-    public long getStoredBytes() {
-        double byteCount = (double) Math.max(0, getDeltaBytes() - foreignDeltaBytes);
-        for (SegmentFile file : files) {
-            byteCount += (double) file.getByteCount() * (file.exceeds(version.getInterval()) ? sharedFileShare : 1);
-        }
-        return (long) byteCount;
+    /** Returns the bytes of Java heap that a checkpoint would release. */
+    public long getUnsavedBytes() {
+        return content.log.getUnsavedBytes() + replayBytes;
     }
 
-    /** Returns whether the files hold deleted users, dropped tags or the other half of a split, or a large delta. */
-    public boolean needsCompaction() {
-        return version.hasTombstones()
-                || files.stream().anyMatch(file -> file.exceeds(version.getInterval()))
-                || exceedsBaseFile(getDeltaFileBytes(), COMPACTION_DELTA_RATIO);
+    /** Returns an estimate of the bytes that the unsaved changes add to the range. */
+    public long estimateUnsavedGrowth() {
+        return Math.max(0, content.unsavedPairCount) * Character.BYTES;
     }
 
-    /**
-     * Freezes the current version for writing. Unless forced, it is a compaction only once the delta files since the last
-     * one add up to the base file, which keeps the total bytes written within a small factor of the minimum.
-     */
-    public Checkpoint beginCheckpoint(boolean forceCompaction) {
+    public NativeHeap getHeap() {
+        return content.heap;
+    }
+
+    /** Returns whether a tag can be evicted only after the next checkpoint. */
+    public boolean hasUnevictableTags() {
+        return !content.log.isSaved(content.rewritePosition);
+    }
+
+    public boolean hasUnsavedDrops() {
+        return !content.log.isSaved(content.dropPosition);
+    }
+
+    /** Returns the fraction of the known users that splits have left in this range since its rows were numbered. */
+    public double getVisibleShare() {
+        return content.visibleShare;
+    }
+
+    /** Retains the current version for writing. */
+    public Checkpoint beginCheckpoint(boolean isRenumbering) {
         if (runningCheckpoint != null) {
             throw new IllegalStateException("a checkpoint of " + version.getInterval() + " is already running");
         }
-        boolean isCompaction = forceCompaction
-                || files.isEmpty()
-                || exceedsBaseFile(writtenDeltaBytes, 1)
-                || exceedsBaseFile(getDeltaFileBytes() + getDeltaBytes(), MAX_DELTA_RATIO);
-        runningCheckpoint = new Checkpoint(version, isCompaction ? List.of() : List.of(files.getFirst()));
-        frozenForeignBytes = foreignDeltaBytes;
-        replaceLayers(addEmptyDelta(listDeltas()));
-        return runningCheckpoint;
+        Checkpoint checkpoint = new Checkpoint(version.retain(), isRenumbering);
+        runningCheckpoint = checkpoint;
+        // Only the writer depends on these fields, so setting them needs no fork.
+        content.frozenPosition = content.log.getLastPosition();
+        content.frozenPairCount = content.unsavedPairCount;
+        return checkpoint;
     }
 
-    /** Replaces the checkpoint's layers with {@code file}, which holds what it wrote. */
-    public void finishCheckpoint(Checkpoint checkpoint, SegmentFile file) {
+    /** Ends a checkpoint whose version {@code source} reproduces with the same rows, including hidden ones. */
+    public void finishCheckpoint(Checkpoint checkpoint, TagSource source) {
         endCheckpoint(checkpoint);
-        Delta delta = listDeltas().getLast();
-        files = Stream.concat(checkpoint.getRetainedFiles().stream(), Stream.of(file))
-                .toList();
-        replaceLayers(List.of(delta));
-        foreignDeltaBytes -= frozenForeignBytes;
-        sharedFileShare = computeSharedFileShare(version.getInterval(), files);
-        writtenDeltaBytes = checkpoint.isCompaction() ? 0 : writtenDeltaBytes + file.getByteCount();
+        editContent(target -> {
+            target.replaceSource(source);
+            target.log.markSaved(target.frozenPosition);
+            target.unsavedPairCount -= target.frozenPairCount;
+            target.purgeDroppedKeys();
+        });
     }
 
-    /** Gives up a checkpoint; the next one includes its changes. */
-    public void abortCheckpoint(Checkpoint checkpoint) {
-        endCheckpoint(checkpoint);
-        List<Delta> deltas = listDeltas();
-        RangeVersion frozen = createVersion(version.getInterval(), files, deltas.subList(0, deltas.size() - 1));
-        try (DeltaWriter writer = new DeltaWriter(frozen)) {
-            writer.absorb(deltas.getLast());
-            version = writer.finish();
+    /**
+     * Ends a renumbering checkpoint: repeats the changes since its beginning on {@code reopened}, which was loaded from
+     * its file, and takes over the content. {@code reopened} is closed afterwards.
+     */
+    public void finishRenumbering(Checkpoint checkpoint, RangeStore reopened) {
+        try (reopened) {
+            if (!checkpoint.isRenumbering()) {
+                throw new IllegalArgumentException("the checkpoint of " + version.getInterval() + " does not renumber");
+            }
+            changesToReplay.forEach(reopened::editContent);
+            version.release();
+            version = reopened.version.retain();
+            content = reopened.content;
+        } finally {
+            endCheckpoint(checkpoint);
         }
     }
 
-    /** Keeps the cached tags, since neither the content nor the position changes. */
-    private void replaceLayers(List<Delta> deltas) {
-        version = new RangeVersion(version.getInterval(), stackLayers(files, deltas), version.cachedTags);
+    /** Gives up a checkpoint, also after {@link #close}; the next one includes its changes. */
+    public void abortCheckpoint(Checkpoint checkpoint) {
+        endCheckpoint(checkpoint);
+    }
+
+    /** Releases the current version. Retained versions and a running checkpoint stay readable. */
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            version.release();
+        }
     }
 
     private void endCheckpoint(Checkpoint checkpoint) {
@@ -255,58 +218,88 @@ public final class RangeStore {
             throw new IllegalStateException("not the running checkpoint of " + version.getInterval());
         }
         runningCheckpoint = null;
+        changesToReplay.clear();
+        replayBytes = 0;
+        checkpoint.getVersion().release();
     }
 
-    private List<Delta> listDeltas() {
-        return Arrays.stream(version.layers, files.size(), version.layers.length)
-                .map(Delta.class::cast)
-                .toList();
+    private void replaceTag(TagKey key, Selector selector) {
+        applyChange(0, target -> new TagWriter(target).replaceTag(key, selector.selectRows(new RangeVersion(target))));
     }
 
-    private static List<Delta> addEmptyDelta(List<Delta> deltas) {
-        return Stream.concat(
-                        deltas.stream(), Stream.of(new Delta(deltas.getLast().getPosition())))
-                .toList();
+    private void restrictInterval(IdInterval interval) {
+        applyChange(0, target -> new TagWriter(target).restrictInterval(interval));
     }
 
-    private long getDeltaFileBytes() {
-        return files.stream().skip(1).mapToLong(SegmentFile::getByteCount).sum();
+    private long countMembers(TagKey key) {
+        return version.getContent()
+                .createRowFilter()
+                .apply(content.readRows(key))
+                .getCardinality();
     }
 
-    private boolean exceedsBaseFile(long byteCount, double ratio) {
-        return !files.isEmpty()
-                && byteCount > MIN_COMPACTION_BYTES
-                && (double) byteCount > ratio * (double) files.getFirst().getByteCount();
+    /** Applies a logical change, which must be stated in IDs so that it can be repeated on other row numbers. */
+    private void applyChange(long retainedBytes, Consumer<RangeContent> change) {
+        if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
+            changesToReplay.add(change);
+            replayBytes += retainedBytes;
+        }
+        editContent(change);
     }
 
-    /** The known users stand in for the distribution of a file's bytes over its IDs. */
-    private static double computeSharedFileShare(IdInterval interval, List<SegmentFile> files) {
-        return files.stream().anyMatch(file -> file.exceeds(interval))
-                ? (double) countKnownUsers(createVersion(interval, files, List.of()))
-                        / (double) Math.max(1, countKnownUsers(createVersion(IdInterval.ALL, files, List.of())))
-                : 1;
-    }
-
-    private static long countKnownUsers(RangeVersion version) {
-        return countMembers(version, TagKey.KNOWN_USERS);
-    }
-
-    private static long countMembers(RangeVersion version, TagKey key) {
-        long[] everyValue = new long[Bitsets.WORDS];
-        Arrays.fill(everyValue, -1L);
-        TagCursor cursor = new TagCursor(new Scratch());
-        return version.sumChunks(cursor, key, _ -> cursor.countMembersIn(everyValue));
-    }
-
-    private static RangeVersion createVersion(IdInterval interval, List<SegmentFile> files, List<Delta> deltas) {
-        return new RangeVersion(interval, stackLayers(files, deltas));
-    }
-
-    private static Layer[] stackLayers(List<SegmentFile> files, List<Delta> deltas) {
-        return Stream.concat(files.stream(), deltas.stream()).toArray(Layer[]::new);
+    private void editContent(Consumer<RangeContent> edit) {
+        if (isClosed) {
+            throw new IllegalStateException("the store of " + version.getInterval() + " is closed");
+        }
+        content = version.takeContent();
+        try {
+            edit.accept(content);
+        } finally {
+            version = new RangeVersion(content);
+        }
     }
 
     private static boolean isChunkBound(long id) {
-        return id % Bitsets.BITS == 0;
+        return id % IdSet.CHUNK_SIZE == 0;
+    }
+
+    /** Builds a store from what a checkpoint saved. It ends with {@link #finish} or {@link #abort}. */
+    public static final class Loader {
+        private final RangeContent content;
+        private final TagSource source;
+        private final List<TagKey> keys = new ArrayList<>();
+
+        /** Takes over {@code dictionary} and retains {@code source}. */
+        public Loader(NativeHeap heap, IdInterval interval, RowDictionary dictionary, TagSource source) {
+            this.source = source;
+            content = new RangeContent(heap, interval, dictionary);
+            content.replaceSource(source);
+        }
+
+        public void addTag(TagKey key, StoredTag tag) {
+            keys.add(key);
+            new TagEditor(content.heap).replaceRows(content.directory.provideEntry(key), tag.computeMembers());
+        }
+
+        /** Adds a tag that is loaded when a query first reads it. The known users are loaded at once. */
+        public void addColdTag(TagKey key) {
+            if (key.equals(TagKey.KNOWN_USERS)) {
+                addTag(key, source.readTag(key));
+            } else {
+                keys.add(key);
+                Entries.setHandle(content.directory.provideEntry(key), Blocks.COLD);
+            }
+        }
+
+        /** Hides the users outside the interval, and returns the store. */
+        public RangeStore finish() {
+            content.keys = new SortedKeys(keys.stream().sorted().toArray(TagKey[]::new));
+            new TagWriter(content).restrictInterval(content.interval);
+            return new RangeStore(content);
+        }
+
+        public void abort() {
+            content.release();
+        }
     }
 }

@@ -1,39 +1,92 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.kernel.Scratch;
-import java.lang.ref.Reference;
-import java.util.Arrays;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.rows.RowDictionary;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongUnaryOperator;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable version of all tags of one range. Any thread may read it. */
+/**
+ * All tags of one range after some change. While a reference to it is held it never changes, and any thread may read it
+ * without a lock. Reading it after the last release throws {@link IllegalStateException}.
+ */
 public final class RangeVersion {
+    private final RangeContent content;
     private final IdInterval interval;
-    /** Oldest first. */
-    final Layer[] layers;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    /** Shared by the versions of one store, as long as equal positions of their deltas imply equal content. */
-    final Set<CachedTag> cachedTags;
-
-    RangeVersion(IdInterval interval, Layer[] layers) {
-        this(interval, layers, ConcurrentHashMap.newKeySet());
+    /** Takes over {@code content}. */
+    RangeVersion(RangeContent content) {
+        this.content = content;
+        interval = content.interval;
     }
 
-    RangeVersion(IdInterval interval, Layer[] layers, Set<CachedTag> cachedTags) {
-        this.cachedTags = cachedTags;
-        this.interval = interval;
-        this.layers = layers;
+    /** Adds a reference, unless the last one is gone or the store has begun to edit the content in place. */
+    public boolean tryRetain() {
+        return referenceCount.getAndUpdate(count -> count > 0 ? count + 1 : count) > 0;
+    }
+
+    /** Adds a reference to a version that is known to have one, and returns this version. */
+    public RangeVersion retain() {
+        checkRetained(tryRetain());
+        return this;
+    }
+
+    public void release() {
+        int count = referenceCount.decrementAndGet();
+        checkRetained(count >= 0);
+        if (count == 0) {
+            content.release();
+        }
+    }
+
+    /**
+     * Returns a version with {@code tags} and the known users, for the caller to release. Holding it makes updates
+     * copy no other tag.
+     */
+    public RangeVersion retainTags(TagSet tags) {
+        return tags.prefixes().contains("")
+                ? retain()
+                : new RangeVersion(getContent().forkTags(tags));
+    }
+
+    /** Returns the version that the store would have after {@code switches}, for the caller to release. */
+    public RangeVersion withSwitchedTags(List<TagSwitch> switches) {
+        RangeContent switched = getContent().fork();
+        try {
+            switches.forEach(new StagedTags(switched)::switchTags);
+        } catch (UnreadableTagException e) {
+            switched.release();
+            throw e;
+        }
+        return new RangeVersion(switched);
     }
 
     public IdInterval getInterval() {
         return interval;
+    }
+
+    /** The caller must not change the dictionary. */
+    public RowDictionary getDictionary() {
+        return getContent().dictionary;
+    }
+
+    public int getTileCount() {
+        return Math.ceilDiv(getDictionary().getRowCount(), Blocks.TILE_ROWS);
+    }
+
+    /**
+     * Returns whether tags may hold rows of deleted users or of the other half of a split. A result must then be
+     * intersected with {@link TagKey#KNOWN_USERS}.
+     */
+    public boolean hasHiddenRows() {
+        return getDictionary().hasRetiredRows();
     }
 
     public boolean hasTag(String tag) {
@@ -41,13 +94,7 @@ public final class RangeVersion {
     }
 
     public boolean hasTag(TagKey key) {
-        for (int index = layers.length - 1; index >= 0; index--) {
-            TagState state = layers[index].findState(key);
-            if (state != null && state != TagState.REDUCED) {
-                return state != TagState.DROPPED;
-            }
-        }
-        return false;
+        return getContent().hasTag(key);
     }
 
     public boolean hasTagWithPrefix(String prefix) {
@@ -59,141 +106,69 @@ public final class RangeVersion {
         return streamTags(prefix, fromTag).limit(limit).map(TagKey::toString).toList();
     }
 
-    /** Like {@link #listTags}, but lazy. */
+    public List<TagKey> listKeys(String prefix) {
+        return streamTags(prefix, null).toList();
+    }
+
+    /** Like {@link #listTags}, but lazy. The version must stay retained while the stream is in use. */
     public Stream<TagKey> streamTags(String prefix, @Nullable String fromTag) {
         TagKey prefixKey = TagKey.of(prefix);
         TagKey from = fromTag == null ? prefixKey : Collections.max(List.of(prefixKey, TagKey.of(fromTag)));
-        return streamKeys(prefixKey, from);
+        return getContent().streamKeys(prefixKey, from);
     }
 
-    /** Returns the version that {@link RangeStore#switchToStaged} would produce. It copies the staged tags. */
-    public RangeVersion withSwitchedTags(List<TagSwitch> switches) {
-        Layer[] extended = Arrays.copyOf(layers, layers.length + 1);
-        extended[layers.length] = new Delta(getTopDelta().getPosition());
-        RangeVersion version = new RangeVersion(interval, extended);
-        for (TagSwitch tagSwitch : switches) {
-            version = StagedTags.switchTags(version, tagSwitch);
-        }
-        return version;
+    /** Returns the existing tags that {@code matcher} stands for, lazily. */
+    public Stream<TagKey> streamMatches(Expression.TagMatcher matcher) {
+        return matcher instanceof Expression.TagRange range
+                ? TagKey.streamRange(range).filter(this::hasTag)
+                : streamTags(matcher.prefix(), null);
     }
 
-    Stream<TagKey> streamStagedKeys() {
-        TagKey prefix = TagKey.of("").toStagedKey();
-        return streamKeys(prefix, prefix);
+    /** Loads directory entries with overlapping cache misses. The result only keeps the JIT from removing the loads. */
+    public int prefetchEntries(TagKey[] keys) {
+        return getContent().directory.prefetchEntries(keys, keys.length);
     }
 
-    /** Lists staged copies if {@code prefixKey} is a staged key, and ordinary tags otherwise. */
-    Stream<TagKey> streamKeys(TagKey prefixKey, TagKey from) {
-        NameMerger names = new NameMerger(List.of(layers), from);
-        boolean isStaged = prefixKey.isInternal();
-        boolean mayHaveDroppedTags = isStaged || hasTombstones();
-        return Stream.iterate(
-                        names.readNext(),
-                        key -> key != null && key.isInternal() == isStaged && key.startsWith(prefixKey),
-                        _ -> names.readNext())
-                .map(Objects::requireNonNull)
-                .filter(key ->
-                        (!mayHaveDroppedTags && layers[names.getOldestLayer()] instanceof SegmentFile) || hasTag(key));
-    }
-
-    /** Returns a hash of the tags, the staged copies and the known users that does not depend on the layers. Reads all. */
-    public long computeDigest() {
-        TagCursor cursor = new TagCursor(new Scratch());
-        return Stream.concat(Stream.concat(streamTags("", null), streamStagedKeys()), Stream.of(TagKey.KNOWN_USERS))
-                .mapToLong(key -> computeTagDigest(cursor, key))
-                .sum();
-    }
-
-    /** Compares all files with their checksums. Whoever stores what it has read calls this afterwards. */
-    public void verifyFiles() throws CorruptSegmentException {
-        for (Layer layer : layers) {
-            if (layer instanceof SegmentFile file) {
-                file.verify();
-            }
-        }
-    }
-
-    /** Returns the bytes of the containers and edits that reading {@code tag} involves, for the roofline of benchmarks. */
+    /** Returns the resident bytes of {@code tag}, for the roofline of benchmarks. */
     public long computeTagBytes(String tag) {
-        TagCursor cursor = new TagCursor(new Scratch());
-        return sumChunks(cursor, TagKey.of(tag), _ -> cursor.getByteCount());
+        return Entries.BYTES + Blocks.getByteCount(getContent().directory.getHandle(TagKey.of(tag)));
     }
 
-    /** Loads each chunk of a tag into {@code cursor}, and sums the results of {@code measure} for their indexes. */
-    long sumChunks(TagCursor cursor, TagKey key, LongUnaryOperator measure) {
-        try {
-            cursor.open(this, key);
-            long sum = 0;
-            for (long chunk = cursor.loadNextChunk(0);
-                    chunk != TagCursor.NO_CHUNK;
-                    chunk = cursor.loadNextChunk(chunk + 1)) {
-                sum += measure.applyAsLong(chunk);
+    /** Returns a hash of the tags, the staged copies and the known users that does not depend on row numbers. Reads all. */
+    public long computeDigest() {
+        UnaryOperator<IdSet> rowFilter = getContent().createRowFilter();
+        long sum = 0;
+        for (TagKey key : content.keys.toArray()) {
+            IdSet rows = rowFilter.apply(content.readRows(key));
+            if (key.equals(TagKey.KNOWN_USERS) ? !rows.isEmpty() : content.hasTag(key)) {
+                long digest = content.dictionary.digestRows(rows);
+                for (byte next : key.getName()) {
+                    digest = Long.rotateLeft((digest ^ next) * 0x9E3779B97F4A7C15L, 29) + 1;
+                }
+                sum += digest;
             }
-            return sum;
-        } finally {
-            Reference.reachabilityFence(cursor);
-        }
-    }
-
-    /** See {@link Layer#prefetch}. */
-    int prefetchDeltas(TagKey[] keys) {
-        int sum = 0;
-        for (Layer layer : layers) {
-            sum += layer instanceof Delta ? layer.prefetch(keys) : 0;
         }
         return sum;
     }
 
-    int prefetchFiles(TagKey[] keys) {
-        try {
-            int sum = 0;
-            for (Layer layer : layers) {
-                sum += layer instanceof SegmentFile ? layer.prefetch(keys) : 0;
-            }
-            return sum;
-        } finally {
-            Reference.reachabilityFence(this);
+    RangeContent getContent() {
+        checkRetained(referenceCount.get() > 0);
+        return content;
+    }
+
+    /** Trades the caller's reference for writable content: this version's if nobody else holds it, and otherwise a fork. */
+    RangeContent takeContent() {
+        if (referenceCount.compareAndSet(1, 0)) {
+            return content;
         }
+        RangeContent fork = getContent().fork();
+        release();
+        return fork;
     }
 
-    /** Returns false only if all data is in one file. */
-    boolean isLayered() {
-        return layers.length != 2 || layers[0] instanceof Delta || getTopDelta().getByteCount() > 0;
-    }
-
-    Delta getTopDelta() {
-        return (Delta) layers[layers.length - 1];
-    }
-
-    boolean hasTombstones() {
-        for (Layer layer : layers) {
-            if (layer.hasTombstones()) {
-                return true;
-            }
+    private void checkRetained(boolean isRetained) {
+        if (!isRetained) {
+            throw new IllegalStateException("a version of " + interval + " is used after its last release");
         }
-        return false;
-    }
-
-    private long computeTagDigest(TagCursor cursor, TagKey key) {
-        long digest = sumChunks(cursor, key, chunk -> computeContainerDigest(chunk, cursor.readContainer()));
-        for (byte next : key.name) {
-            digest = mixDigest(digest, next);
-        }
-        return mixDigest(digest, key.name.length);
-    }
-
-    private static long computeContainerDigest(long chunkIndex, char[] container) {
-        if (Containers.isEmpty(container)) {
-            return 0;
-        }
-        long digest = mixDigest(0, chunkIndex);
-        for (char unit : container) {
-            digest = mixDigest(digest, unit);
-        }
-        return mixDigest(digest, container.length);
-    }
-
-    private static long mixDigest(long digest, long value) {
-        return Long.rotateLeft((digest ^ value) * 0x9E3779B97F4A7C15L, 29) + 1;
     }
 }

@@ -2,48 +2,58 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.ids.UpdateBatch;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
-/** Switches and discards staged copies, which are internal tags under {@link TagKey#toStagedKey}. */
+/** Fills, switches and discards staged copies, which are internal tags under {@link TagKey#toStagedKey}. */
 final class StagedTags {
-    private StagedTags() {}
+    private final RangeContent content;
+    private final TagWriter writer;
 
-    static RangeVersion switchTags(RangeVersion version, TagSwitch tagSwitch) {
-        TagSet targets = tagSwitch.targets();
-        try (DeltaWriter writer = new DeltaWriter(version)) {
-            IdSet newUsers =
-                    writer.readMembers(TagKey.of(tagSwitch.newUsersTag()).toStagedKey());
-            writer.addKnownUsers(newUsers.openCursor(), false);
-            for (TagKey key : listKeys(version, targets, UnaryOperator.identity())) {
-                if (!version.hasTag(key.toStagedKey())) {
-                    writer.dropTag(key);
-                }
-            }
-            for (TagKey stagedKey : listKeys(version, targets, TagKey::toStagedKey)) {
-                writer.replaceTag(stagedKey.toLiveKey(), writer.readMembers(stagedKey));
-                writer.dropTag(stagedKey);
-            }
-            return writer.finish();
+    StagedTags(RangeContent content) {
+        this.content = content;
+        writer = new TagWriter(content);
+    }
+
+    void stageUpdates(UpdateBatch batch) {
+        UpdateBatch.Cursor update = content.dictionary.toRows(batch).openCursor();
+        while (update.next()) {
+            writer.applyUpdate(TagKey.of(update.getTag()).toStagedKey(), update.getKind(), update::getIds);
         }
     }
 
-    static RangeVersion discardTags(RangeVersion version, TagSet targets) {
-        try (DeltaWriter writer = new DeltaWriter(version)) {
-            listKeys(version, targets, TagKey::toStagedKey).forEach(writer::dropTag);
-            return writer.finish();
+    void stageAdditions(
+            UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
+        for (UpdateBatch.Cursor update = content.dictionary.toRows(batch).openCursor(); update.next(); ) {
+            IdSet rows = IdSets.collect(update.getIds());
+            for (String mask : listMasks.apply(update.getTag())) {
+                rows = IdSets.subtract(rows, content.readRows(TagKey.of(mask).toStagedKey()));
+            }
+            writer.editTag(TagKey.of(getCopyName.apply(update.getTag())).toStagedKey(), rows::openCursor, true);
         }
     }
 
-    private static List<TagKey> listKeys(RangeVersion version, TagSet tags, UnaryOperator<TagKey> toCopy) {
-        return Stream.concat(
-                        tags.names().stream().map(TagKey::of).map(toCopy).filter(version::hasTag),
-                        tags.prefixes().stream()
-                                .map(TagKey::of)
-                                .map(toCopy)
-                                .flatMap(prefix -> version.streamKeys(prefix, prefix)))
-                .distinct()
-                .toList();
+    void switchTags(TagSwitch tagSwitch) {
+        IdSet newUsers = content.readRows(TagKey.of(tagSwitch.newUsersTag()).toStagedKey());
+        if (!newUsers.isEmpty()) {
+            writer.editTag(TagKey.KNOWN_USERS, content.createRowFilter().apply(newUsers)::openCursor, true);
+            content.dictionary.setUserCount(content.readRows(TagKey.KNOWN_USERS).getCardinality());
+        }
+        for (TagKey key : content.listKeys(tagSwitch.targets(), UnaryOperator.identity())) {
+            if (!content.hasTag(key.toStagedKey())) {
+                writer.dropTag(key);
+            }
+        }
+        for (TagKey stagedKey : content.listKeys(tagSwitch.targets(), TagKey::toStagedKey)) {
+            writer.replaceTag(stagedKey.toLiveKey(), content.readRows(stagedKey));
+            writer.dropTag(stagedKey);
+        }
+    }
+
+    void discardTags(TagSet targets) {
+        content.listKeys(targets, TagKey::toStagedKey).forEach(writer::dropTag);
     }
 }

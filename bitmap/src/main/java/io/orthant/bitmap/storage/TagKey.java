@@ -2,31 +2,79 @@ package io.orthant.bitmap.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.TagNames;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A tag name in UTF-8 with its hash, prepared once for lookups in many ranges. Ordered by code point. */
+/**
+ * An interned tag name, ordered by code point. It carries the tag's index in the directory of every range, so a name is
+ * looked up once for all ranges. The index is reused once nothing refers to the key.
+ */
 public final class TagKey implements Comparable<TagKey> {
     /** Internal tags have names that are not valid UTF-8 and sort after every other. This byte starts a staged copy. */
     private static final int FIRST_INTERNAL_BYTE = 0xFD;
 
+    /** Past every directory. Names that only queries mention keep it, so they leave no gaps in directories. */
+    private static final int NO_INDEX = Integer.MAX_VALUE;
+
+    private static final Table TABLE = new Table();
+
     /** All users that were added to a tag and not deleted since. */
-    public static final TagKey KNOWN_USERS = new TagKey(new byte[] {(byte) 0xFF});
+    public static final TagKey KNOWN_USERS = of(new byte[] {(byte) 0xFF});
 
-    /** The users that a layer deletes from all layers below it. Each layer has its own, made of containers only. */
-    static final TagKey DELETED_USERS = new TagKey(new byte[] {(byte) 0xFE});
+    private final byte[] name;
+    private final int hash;
 
-    final byte[] name;
-    final int hash;
+    /** Set before any version contains the tag, so a reader of such a version sees it. */
+    private int index = NO_INDEX;
 
-    TagKey(byte[] name) {
+    private TagKey(byte[] name, int hash) {
         this.name = name;
-        this.hash = computeHash(name);
+        this.hash = hash;
     }
 
     public static TagKey of(String tag) {
-        return new TagKey(tag.getBytes(UTF_8));
+        return of(tag.getBytes(UTF_8));
+    }
+
+    public static TagKey of(byte[] name) {
+        return of(name, 0, name.length);
+    }
+
+    public static TagKey of(byte[] bytes, int offset, int length) {
+        int hash = computeHash(bytes, offset, length);
+        TagKey key = TABLE.findKey(bytes, offset, length, hash);
+        return key != null ? key : TABLE.internKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+    }
+
+    /** Returns the keys of {@code range} that any version in this process contains, and maybe a few more. */
+    static Stream<TagKey> streamRange(Expression.TagRange range) {
+        return TABLE.streamRange(range.first().getBytes(UTF_8), range.last().getBytes(UTF_8));
+    }
+
+    /** Returns the name's bytes, not a copy; the caller must not change them. */
+    public byte[] getName() {
+        return name;
+    }
+
+    public boolean isInternal() {
+        return name.length > 0 && Byte.toUnsignedInt(name[0]) >= FIRST_INTERNAL_BYTE;
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    int provideIndex() {
+        return index != NO_INDEX ? index : TABLE.assignIndex(this);
     }
 
     /** Returns the key of this tag's staged copy. */
@@ -34,35 +82,17 @@ public final class TagKey implements Comparable<TagKey> {
         byte[] stagedName = new byte[1 + name.length];
         stagedName[0] = (byte) FIRST_INTERNAL_BYTE;
         System.arraycopy(name, 0, stagedName, 1, name.length);
-        return new TagKey(stagedName);
+        return of(stagedName);
     }
 
     /** The inverse of {@link #toStagedKey}. */
     TagKey toLiveKey() {
-        return new TagKey(Arrays.copyOfRange(name, 1, name.length));
-    }
-
-    boolean isInternal() {
-        return name.length > 0 && Byte.toUnsignedInt(name[0]) >= FIRST_INTERNAL_BYTE;
+        return of(name, 1, name.length - 1);
     }
 
     boolean startsWith(TagKey prefix) {
         int length = prefix.name.length;
         return name.length >= length && Arrays.equals(name, 0, length, prefix.name, 0, length);
-    }
-
-    /** Returns the first index in {@code [from, to)} of ascending {@code keys} whose key is at least this one. */
-    int findPosition(int from, int to, IntFunction<TagKey> keys) {
-        int low = from;
-        for (int high = to; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (keys.apply(middle).compareTo(this) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 
     @Override
@@ -72,7 +102,7 @@ public final class TagKey implements Comparable<TagKey> {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof TagKey key && hash == key.hash && Arrays.equals(name, key.name);
+        return this == other;
     }
 
     @Override
@@ -85,12 +115,129 @@ public final class TagKey implements Comparable<TagKey> {
         return new String(name, UTF_8);
     }
 
-    /** Part of the file format: 64-bit FNV-1a, then one multiplication so that the last byte reaches every bit. */
-    private static int computeHash(byte[] name) {
+    /** 64-bit FNV-1a, then one multiplication so that the last byte reaches every bit. */
+    private static int computeHash(byte[] bytes, int offset, int length) {
         long hash = 0xCBF29CE484222325L;
-        for (byte next : name) {
-            hash = (hash ^ Byte.toUnsignedInt(next)) * 0x100000001B3L;
+        for (int position = offset; position < offset + length; position++) {
+            hash = (hash ^ Byte.toUnsignedInt(bytes[position])) * 0x100000001B3L;
         }
         return (int) (((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L) >>> 32);
+    }
+
+    private static final class Slot extends WeakReference<TagKey> {
+        final byte[] name;
+        final int hash;
+        int index = NO_INDEX;
+        volatile @Nullable Slot next;
+
+        Slot(TagKey key, ReferenceQueue<TagKey> queue) {
+            super(key, queue);
+            name = key.name;
+            hash = key.hash;
+        }
+    }
+
+    /**
+     * A weak hash set that is searched by a slice of a batch, without allocating or locking. A search that races with a
+     * change may miss; {@link #internKey} then repeats it under the lock.
+     */
+    private static final class Table {
+        private final ReferenceQueue<TagKey> collectedSlots = new ReferenceQueue<>();
+        private final BitSet usedIndexes = new BitSet();
+
+        /** The slots that have an index, so that a tag range finds its tags without scanning their whole prefix. */
+        private final ConcurrentSkipListMap<byte[], Slot> slotsInNaturalOrder = new ConcurrentSkipListMap<>(
+                ((Comparator<byte[]>) TagNames::compareNaturally).thenComparing(Arrays::compareUnsigned));
+
+        private volatile @Nullable Slot[] buckets = new Slot[1024];
+        private int slotCount;
+        private int lowestFreeIndex;
+
+        @Nullable
+        TagKey findKey(byte[] bytes, int offset, int length, int hash) {
+            @Nullable Slot[] table = buckets;
+            for (Slot slot = table[hash & (table.length - 1)]; slot != null; slot = slot.next) {
+                TagKey key = slot.hash == hash ? slot.get() : null;
+                if (key != null && Arrays.equals(key.name, 0, key.name.length, bytes, offset, offset + length)) {
+                    return key;
+                }
+            }
+            return null;
+        }
+
+        Stream<TagKey> streamRange(byte[] first, byte[] last) {
+            // Names that differ from the first only in leading zeros may precede it.
+            byte[] below = slotsInNaturalOrder.lowerKey(first);
+            while (below != null && TagNames.compareNaturally(below, first) == 0) {
+                below = slotsInNaturalOrder.lowerKey(below);
+            }
+            return (below == null ? slotsInNaturalOrder : slotsInNaturalOrder.tailMap(below, false))
+                    .values().stream()
+                            .takeWhile(slot -> TagNames.compareNaturally(slot.name, last) <= 0)
+                            .map(Slot::get)
+                            .filter(Objects::nonNull);
+        }
+
+        synchronized TagKey internKey(byte[] name, int hash) {
+            TagKey key = findKey(name, 0, name.length, hash);
+            if (key == null) {
+                while (collectedSlots.poll() instanceof Slot slot) {
+                    removeSlot(slot);
+                }
+                if (++slotCount > buckets.length / 2) {
+                    growTable();
+                }
+                key = new TagKey(name, hash);
+                insertSlot(buckets, new Slot(key, collectedSlots));
+            }
+            return key;
+        }
+
+        synchronized int assignIndex(TagKey key) {
+            for (Slot slot = buckets[key.hash & (buckets.length - 1)]; slot != null; slot = slot.next) {
+                if (slot.refersTo(key) && slot.index == NO_INDEX) {
+                    lowestFreeIndex = usedIndexes.nextClearBit(lowestFreeIndex);
+                    usedIndexes.set(lowestFreeIndex);
+                    slot.index = lowestFreeIndex;
+                    key.index = lowestFreeIndex;
+                    slotsInNaturalOrder.put(key.name, slot);
+                }
+            }
+            return key.index;
+        }
+
+        private void removeSlot(Slot removed) {
+            int bucket = removed.hash & (buckets.length - 1);
+            if (removed.equals(buckets[bucket])) {
+                buckets[bucket] = removed.next;
+            }
+            for (Slot slot = buckets[bucket]; slot != null; slot = slot.next) {
+                if (removed.equals(slot.next)) {
+                    slot.next = removed.next;
+                }
+            }
+            slotCount--;
+            if (removed.index != NO_INDEX) {
+                slotsInNaturalOrder.remove(removed.name, removed);
+                usedIndexes.clear(removed.index);
+                lowestFreeIndex = Math.min(lowestFreeIndex, removed.index);
+            }
+        }
+
+        private void growTable() {
+            @Nullable Slot[] grown = new Slot[2 * buckets.length];
+            for (Slot first : buckets) {
+                for (Slot slot = first, next; slot != null; slot = next) {
+                    next = slot.next;
+                    insertSlot(grown, slot);
+                }
+            }
+            buckets = grown;
+        }
+
+        private static void insertSlot(@Nullable Slot[] table, Slot slot) {
+            slot.next = table[slot.hash & (table.length - 1)];
+            table[slot.hash & (table.length - 1)] = slot;
+        }
     }
 }

@@ -1,8 +1,8 @@
 /**
- * The tags of one range, as a stack of layers: a base segment file, at most one delta file, and deltas on the heap.
+ * The one resident copy of a range's tags, over dense rows.
  *
- * <p>For a tag and a chunk, a layer holds a <em>container</em> that replaces the layers below, <em>edits</em> that change
- * them, or nothing. {@link io.orthant.bitmap.storage.RangeStore} writes the stack, and {@link
- * io.orthant.bitmap.storage.TagCursor} reads it. The file format is in docs/storage.md.
+ * <p>A version refers to directory pages, and a page to the blocks of its tags. All three count their references. The
+ * writer edits in place what only it refers to, and copies the rest first, so a retained version never changes. {@link
+ * io.orthant.bitmap.storage.RangeStore} writes, and {@link io.orthant.bitmap.storage.TagView} reads. See docs/storage.md.
  */
 package io.orthant.bitmap.storage;

@@ -106,9 +106,9 @@ class ExpressionParserTest {
 
     @Test
     void enforcesLimitsExactly() {
-        assertThat(ExpressionParser.parse("a" + " OR a".repeat(1023)).getChildren())
-                .hasSize(1024);
-        assertThat(parseInvalid("a" + " OR a".repeat(1024)).isLimitExceeded()).isTrue();
+        assertThat(ExpressionParser.parse("a" + " OR a".repeat(9_999)).getChildren())
+                .hasSize(10_000);
+        assertThat(parseInvalid("a" + " OR a".repeat(10_000)).isLimitExceeded()).isTrue();
         assertThat(ExpressionParser.parse("(".repeat(64) + "a" + ")".repeat(64)))
                 .isEqualTo(A);
         assertThat(parseInvalid("ANY(".repeat(65) + "a" + ")".repeat(65)).isLimitExceeded())
@@ -185,6 +185,8 @@ class ExpressionParserTest {
                 .map(ExpressionParserTest::format)
                 .toList();
         return switch (expression) {
+            case Expression.TagRange _, Expression.Sample _ ->
+                throw new IllegalArgumentException("cannot format " + expression);
             case Tag tag -> TagNames.quote(tag.name());
             case Pattern pattern -> TagNames.quote(pattern.prefix()) + "*";
             case All _ -> "ALL";
@@ -194,6 +196,35 @@ class ExpressionParserTest {
             case Or _ -> "ANY(" + String.join(", ", operands) + ")";
             case AtLeast atLeast -> "AT_LEAST(" + atLeast.threshold() + ", " + String.join(", ", operands) + ")";
         };
+    }
+
+    @Test
+    void readsToAndSampleAsKeywordsOnlyWhereNoTagCanStand() {
+        assertThat(ExpressionParser.parse("sample AND ANY(to, to To 'a b') AND Sample (0.0001, 100, to)"))
+                .isEqualTo(new Expression.And(List.of(
+                        new Expression.Tag("sample"),
+                        new Expression.Or(List.of(new Expression.Tag("to"), new Expression.TagRange("to", "a b"))),
+                        new Expression.Sample(1, 1_000_000, "to"))));
+        assertThat(ExpressionParser.parse("ANY(day:2026-12 TO day:2027-01, ab TO ac)")
+                        .listPrefixes())
+                .containsExactly("day:", "a");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a TO b                | 3  | whole argument
+            ANY(a TO b*)          | 10 | a tag name after TO
+            ANY(NOT a TO b)       | 11 | whole argument
+            SAMPLE(0, 100.1, s)   | 11 | from 0 to 100
+            SAMPLE(0.00001, 1, s) | 8  | four decimals
+            SAMPLE(-1, 1, s)      | 8  | from 0 to 100
+            SAMPLE(20, 10, s)     | 12 | not below the first
+            SAMPLE(0, 10)         | 13 | after the second percentage
+            """)
+    void rejectsMalformedRangesAndSamples(String text, int position, String problem) {
+        assertThat(parseInvalid(text))
+                .hasMessageStartingWith("position " + position + ":")
+                .hasMessageContaining(problem);
     }
 
     private static ExpressionException parseInvalid(String text) {

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.expression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -43,5 +44,19 @@ class TagNamesTest {
     void describesTextOnOneShortLine() {
         assertThat(TagNames.describe("a\nb")).isEqualTo("\"a\\u000Ab\"");
         assertThat(TagNames.describe("x".repeat(1000))).hasSizeLessThan(70).endsWith("...\"");
+    }
+
+    @Test
+    void comparesRunsOfDigitsAsNumbers() {
+        List<String> names =
+                List.of("a", "a-", "a0", "a2", "a08", "a8-9", "a8-10", "a8b", "a10", "a" + "9".repeat(30), "a:", "aé");
+        for (String left : names) {
+            for (String right : names) {
+                assertThat(Integer.signum(TagNames.compareNaturally(
+                                left.getBytes(UTF_8), right.replace("08", "8").getBytes(UTF_8))))
+                        .as("%s and %s", left, right)
+                        .isEqualTo(Integer.signum(names.indexOf(left) - names.indexOf(right)));
+            }
+        }
     }
 }

@@ -41,12 +41,6 @@ class UpdateBatchTest {
         UpdateBatch[] parts = batch.partition(firstIds);
 
         assertThat(decodeUpdates(batch)).isEqualTo(updates);
-        assertThat(batch.countDistinctChunks())
-                .isEqualTo(updates.stream()
-                        .flatMapToLong(update -> Arrays.stream(update.ids().toArray()))
-                        .map(userId -> userId >> 16)
-                        .distinct()
-                        .count());
         for (int index = 0; index < parts.length && parts.length > 1; index++) {
             IdInterval interval =
                     IdInterval.ofHalfOpen(firstIds[index], index + 1 < parts.length ? firstIds[index + 1] : null);

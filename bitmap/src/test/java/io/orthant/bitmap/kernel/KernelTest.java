@@ -15,9 +15,9 @@ class KernelTest {
         BitsetUnion union = new BitsetUnion();
         for (int sourceCount = 1; sourceCount <= 70; sourceCount++) {
             BitSet expected = new BitSet();
-            long target = scratch.pushCleared();
+            long target = allocateBitset();
             for (int index = 0; index < sourceCount; index++) {
-                long source = index == 0 ? target : scratch.pushCleared();
+                long source = index == 0 ? target : allocateBitset();
                 random.ints(50, 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(source, value));
                 expected.or(readBitset(source));
                 union.add(source);
@@ -26,25 +26,24 @@ class KernelTest {
             union.writeTo(target, 1);
 
             assertThat(readBitset(target)).as("%d sources", sourceCount).isEqualTo(expected);
-            scratch.popTo(0);
+            scratch.releaseTo(0);
         }
     }
 
     @Test
     void scattersExactlyTheGivenValues() {
-        long values = scratch.push();
-        for (int index = 0; index < ValueLists.MAX_COUNT; index++) {
+        long values = allocateBitset();
+        for (int index = 0; index < 100; index++) {
             ValueLists.putValue(values, index, Character.MAX_VALUE - 13 * index);
         }
         BitSet expected = new BitSet();
         for (int count = 0; count <= 40; count++) {
-            long bitset = scratch.pushCleared();
+            long bitset = allocateBitset();
 
             ValueLists.scatter(bitset, values, count);
 
             assertThat(readBitset(bitset)).as("%d values", count).isEqualTo(expected);
             expected.set(ValueLists.getValue(values, count));
-            scratch.pop();
         }
     }
 
@@ -52,14 +51,15 @@ class KernelTest {
     void combinesEveryPartitionOfOperandsIntoClauses() {
         long[] operands = new long[FusedPass.MAX_OPERANDS];
         for (int index = 0; index < operands.length; index++) {
-            operands[index] = scratch.push();
+            operands[index] = allocateBitset();
             Memory.write(operands[index], random.longs(Bitsets.WORDS).toArray());
         }
         FusedPass pass = new FusedPass();
-        long target = scratch.push();
+        long target = allocateBitset();
         // Bit 0 of a shape negates its last clause, and each further bit ends a clause after that many operands.
         for (int shape = 2; shape < 2 << operands.length; shape++) {
-            BitSet expected = readBitset(Bitsets.FULL);
+            BitSet expected = new BitSet();
+            expected.set(0, Bitsets.BITS);
             BitSet union = new BitSet();
             for (int count = 1; shape >>> count != 0; count++) {
                 pass.addOperand(operands[count - 1]);
@@ -82,24 +82,29 @@ class KernelTest {
     @Test
     void fillsRunsAcrossWordAndVectorBoundaries() {
         int[] edges = {0, 1, 62, 63, 64, 127, 128, 255, 256, 511, 512, 513, 1023, 1024, 65_023, 65_024, 65_535};
-        long bounds = scratch.push();
+        long bounds = allocateBitset();
         for (int from = 0; from < edges.length; from++) {
             for (int to = from; to < edges.length; to++) {
-                long bitset = scratch.pushCleared();
+                long bitset = allocateBitset();
                 random.ints(500, 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(bitset, value));
                 BitSet expected = readBitset(bitset);
                 expected.set(edges[from], edges[to] + 1);
                 expected.set(30_000, 31_001);
-                Memory.write(bounds, new char[] {(char) edges[from], (char) edges[to], 30_000, 31_000}, 0, 4);
+                Memory.write(bounds, new int[] {edges[from], edges[to], 30_000, 31_000}, 0, 4);
 
-                ValueLists.scatterRuns(bitset, bounds, 4);
+                Bitsets.setRuns(bitset, 0, Bitsets.BITS - 1, bounds, 2);
 
                 assertThat(readBitset(bitset))
                         .as("%d to %d", edges[from], edges[to])
                         .isEqualTo(expected);
-                scratch.pop();
             }
         }
+    }
+
+    private long allocateBitset() {
+        long bitset = scratch.allocate(Bitsets.BYTES);
+        Bitsets.clear(bitset, 1);
+        return bitset;
     }
 
     private static BitSet readBitset(long bitset) {

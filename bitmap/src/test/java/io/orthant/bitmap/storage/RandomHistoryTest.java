@@ -11,6 +11,8 @@ import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.segment.SegmentSource;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,7 +28,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
-/** Compares random histories of updates, checkpoints, splits and restarts with {@link ReferenceModel}. */
+/** Compares random histories of updates, checkpoints, evictions, splits and restarts with {@link ReferenceModel}. */
 class RandomHistoryTest {
     private static final long LAST_CHUNK = Long.MAX_VALUE >>> 16;
     private static final long[] CHUNKS = {0, 1, 2, 3, 9, 65_535, 65_536, 1L << 40, LAST_CHUNK - 1, LAST_CHUNK};
@@ -36,42 +38,43 @@ class RandomHistoryTest {
     /** Around the limits of candidate lists, edits, arrays and ID set arrays. */
     private static final int[] CARDINALITIES = {1, 1, 2, 3, 8, 20, 60, 96, 257, 500, 513, 1_030, 4_200, 40_000};
 
-    /** No cache, one that evicts often, and one that keeps everything. The last two admit a tag at its first read. */
-    private static final List<TagCache> CACHES =
-            List.of(new TagCache(0), new TagCache(256 << 10, 1), new TagCache(64 << 20, 1));
-
     private record Half(
             RangeStore store,
             ReferenceModel model,
-            @Nullable Checkpoint checkpoint,
-            @Nullable RangeVersion checkpointVersion) {}
+            @Nullable Checkpoint checkpoint) {
+        void close() {
+            if (checkpoint != null) {
+                store.abortCheckpoint(checkpoint);
+            }
+            store.close();
+        }
+    }
 
-    /** The other halves of all splits, which share heap deltas with {@link #store}. */
+    /** The other halves of all splits, which share blocks with {@link #store}. */
     private final Deque<Half> otherHalves = new ArrayDeque<>();
 
-    private Evaluator evaluator;
+    private final Evaluator evaluator = Evaluator.getForCurrentThread();
+    private NativeHeap heap;
     private SplittableRandom random;
     private boolean isCompact;
     private long[] chunks;
     private RangeStore store;
     private ReferenceModel model;
     private Checkpoint checkpoint;
-    private RangeVersion checkpointVersion;
 
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void matchesReferenceModel(@ForAll long seed) throws IOException {
         random = new SplittableRandom(seed);
-        evaluator = new Evaluator(pick(CACHES));
-        // Only tags within 1,000 chunks are cached.
+        heap = new NativeHeap(random.nextBoolean() ? 0 : Long.MAX_VALUE);
         isCompact = random.nextBoolean();
         chunks = random.ints(1 + random.nextInt(4), 0, isCompact ? 5 : CHUNKS.length)
                 .mapToLong(index -> CHUNKS[index])
                 .toArray();
-        store = Stores.createStore();
+        store = RangeStore.create(heap, IdInterval.ALL);
         model = new ReferenceModel();
         checkpoint = null;
         otherHalves.clear();
-        RangeVersion oldVersion = store.getVersion();
+        RangeVersion oldVersion = store.getVersion().retain();
         ReferenceModel oldModel = model.slice(IdInterval.ALL);
         for (int step = 0; step < 60; step++) {
             if (!otherHalves.isEmpty() && random.nextInt(6) == 0) {
@@ -81,8 +84,10 @@ class RandomHistoryTest {
                 case 0, 1, 2, 3, 4, 5 -> advanceCheckpoint();
                 case 6 -> splitRange();
                 case 7 -> saveTag();
+                case 9, 10 -> store.evictTags(Long.MAX_VALUE);
                 case 8 -> {
-                    oldVersion = store.getVersion();
+                    oldVersion.release();
+                    oldVersion = store.getVersion().retain();
                     oldModel = model.slice(IdInterval.ALL);
                 }
                 default -> applyBatch();
@@ -95,6 +100,11 @@ class RandomHistoryTest {
         checkContent(store.getVersion(), model);
         checkContent(oldVersion, oldModel);
         otherHalves.forEach(half -> checkContent(half.store().getVersion(), half.model()));
+        oldVersion.release();
+        otherHalves.add(new Half(store, model, checkpoint));
+        otherHalves.forEach(Half::close);
+        assertThat(heap.getUsedBytes()).isZero();
+        heap.close();
     }
 
     private void applyBatch() {
@@ -139,18 +149,21 @@ class RandomHistoryTest {
 
     private void advanceCheckpoint() throws IOException {
         if (checkpoint == null) {
-            checkpointVersion = store.getVersion();
+
             checkpoint = store.beginCheckpoint(random.nextInt(5) == 0);
             return;
         }
         if (random.nextInt(4) == 0) {
             store.abortCheckpoint(checkpoint);
         } else {
-            SegmentFile file = Stores.writeFile(checkpoint);
-            store.finishCheckpoint(checkpoint, file);
-            assertThat(store.getFiles()).hasSizeLessThanOrEqualTo(2).endsWith(file);
-            RangeStore reopened = RangeStore.open(checkpointVersion.getInterval(), store.getFiles());
-            assertThat(reopened.getVersion().computeDigest()).isEqualTo(checkpointVersion.computeDigest());
+            long expectedDigest = checkpoint.getVersion().computeDigest();
+            int retainedCount = random.nextInt(SegmentSource.listFiles(store).size() + 1);
+            SegmentSource source =
+                    Stores.finishCheckpoint(store, checkpoint, checkpoint.isRenumbering() ? 0 : retainedCount);
+            try (RangeStore reopened =
+                    source.loadStore(heap, checkpoint.getVersion().getInterval())) {
+                assertThat(reopened.getVersion().computeDigest()).isEqualTo(expectedDigest);
+            }
         }
         checkpoint = null;
     }
@@ -166,22 +179,22 @@ class RandomHistoryTest {
         model = model.slice(new IdInterval(interval.firstId(), atId - 1));
         checkContent(store.getVersion(), model);
         checkContent(right.getVersion(), rightModel);
-        Half rightHalf = new Half(right, rightModel, null, null);
+        Half rightHalf = new Half(right, rightModel, null);
         if (rightModel.knownUsers.getLongCardinality() > model.knownUsers.getLongCardinality()) {
             switchHalf(rightHalf);
         } else {
             otherHalves.add(rightHalf);
         }
         // An empty half would take steps from those with data.
+        otherHalves.stream().filter(half -> half.model().knownUsers.isEmpty()).forEach(Half::close);
         otherHalves.removeIf(half -> half.model().knownUsers.isEmpty());
     }
 
     private void switchHalf(Half half) {
-        otherHalves.add(new Half(store, model, checkpoint, checkpointVersion));
+        otherHalves.add(new Half(store, model, checkpoint));
         store = half.store();
         model = half.model();
         checkpoint = half.checkpoint();
-        checkpointVersion = half.checkpointVersion();
     }
 
     private void saveTag() {
@@ -193,17 +206,22 @@ class RandomHistoryTest {
     }
 
     private void checkContent(RangeVersion version, ReferenceModel expected) {
-        RangeStore rebuilt = RangeStore.open(version.getInterval(), List.of());
+        RangeStore rebuilt = RangeStore.create(heap, version.getInterval());
         for (String tag : TAGS) {
             long[] members = expected.getMembers(tag).toArray();
             assertThat(version.hasTag(tag)).isEqualTo(expected.tags.containsKey(tag));
-            assertThat(Plan.compile(new Expression.Tag(tag)).selectAll(version)).isEqualTo(IdSet.of(members));
+            Plan plan = Plan.compile(new Expression.Tag(tag));
+            assertThat(evaluator
+                            .select(plan, version, IdInterval.ALL, Long.MAX_VALUE, Integer.MAX_VALUE)
+                            .ids())
+                    .isEqualTo(IdSet.of(members));
             if (version.hasTag(tag)) {
                 Stores.apply(rebuilt, Kind.ADD, tag, members);
             }
         }
         Stores.apply(rebuilt, Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, expected.knownUsers.toArray());
         assertThat(version.computeDigest()).isEqualTo(rebuilt.getVersion().computeDigest());
+        rebuilt.close();
     }
 
     private void checkQueries(RangeVersion version, ReferenceModel expected) {

@@ -2,261 +2,189 @@ package io.orthant.bitmap.storage;
 
 import static io.orthant.bitmap.storage.Stores.apply;
 import static io.orthant.bitmap.storage.Stores.count;
-import static io.orthant.bitmap.storage.Stores.createStore;
-import static io.orthant.bitmap.storage.Stores.runCheckpoint;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.evaluation.Audience;
-import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.Selection;
-import io.orthant.bitmap.evaluation.TagCounts;
-import io.orthant.bitmap.expression.Expression;
-import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.memory.NativeHeap;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
+/** Tests who owns memory, and how much. {@link RandomHistoryTest} tests the content. */
 class RangeStoreTest {
-    private final SplittableRandom random = new SplittableRandom(7);
-    private final Evaluator evaluator = new Evaluator();
+    private static final int USER_COUNT = 1 << 18;
+    private static final int BITSET_BYTES = USER_COUNT / Byte.SIZE;
 
-    @Test
-    void evaluatesPatternsAndBreakdownsOverThousandsOfTags() throws IOException {
-        RangeStore store = createStore();
-        ReferenceModel model = new ReferenceModel();
-        for (int index = 0; index < 6_000; index++) {
-            String tag = "day:" + random.nextInt(4_000);
-            long[] ids = random.longs(index < 80 ? 6_000 : 40, 0, 200_000).toArray();
-            Kind kind = index % 7 == 6 ? Kind.REMOVE : Kind.ADD;
-            apply(store, kind, tag, ids);
-            model.apply(kind, tag, ids);
-            if (index == 4_000 || index == 4_200) {
-                runCheckpoint(store, false);
-            }
-        }
-        for (String text : List.of("ANY(day:*)", "AT_LEAST(3, day:1*)", "ANY(day:2*) AND NOT ANY(day:3*)")) {
-            assertThat(count(store.getVersion(), text))
-                    .isEqualTo(model.evaluate(ExpressionParser.parse(text)).getLongCardinality());
-        }
-        Audience everyone =
-                evaluator.materialize(Plan.compile(new Expression.All()), store.getVersion(), IdInterval.ALL);
-        List<String> tags = new ArrayList<>();
-        String fromTag = null;
-        do {
-            TagCounts page = evaluator.countTags(everyone, "day:", fromTag, 700);
-            for (int index = 0; index < page.counts().length; index++) {
-                assertThat(page.counts()[index])
-                        .isEqualTo(model.getMembers(page.tags().get(index)).getLongCardinality());
-            }
-            tags.addAll(page.tags());
-            fromTag = page.nextTag();
-        } while (fromTag != null);
-        assertThat(tags).isEqualTo(model.listTags(""));
+    private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
+    private final RangeStore store = RangeStore.create(heap, IdInterval.ALL);
+
+    @AfterEach
+    void checkNothingLeaks() {
+        store.close();
+        assertThat(heap.getUsedBytes()).isZero();
+        heap.close();
     }
 
     @Test
-    void handlesHashedIds() throws IOException {
-        long[] ids = random.longs(60_000, 0, Long.MAX_VALUE).toArray();
-        RangeStore store = createStore();
-        apply(store, Kind.ADD, "a", Arrays.copyOfRange(ids, 0, 40_000));
-        runCheckpoint(store, true);
-        apply(store, Kind.ADD, "b", Arrays.copyOfRange(ids, 30_000, 60_000));
-        RangeVersion version = store.getVersion();
-        assertThat(count(version, "a AND b")).isEqualTo(10_000);
-        assertThat(count(version, "NOT a")).isEqualTo(20_000);
-        Plan plan = Plan.compile(new Expression.Tag("b"));
-        assertThat(evaluator.countTags(evaluator.materialize(plan, version, IdInterval.ALL), List.of("a", "b", "c")))
-                .containsExactly(10_000, 30_000, 0);
-
-        LongStream.Builder pages = LongStream.builder();
-        for (Long nextId = 0L; nextId != null; ) {
-            Selection page = evaluator.select(plan, version, new IdInterval(nextId, Long.MAX_VALUE), 1 << 20, 50_000);
-            assertThat(page.ids().getByteCount()).isLessThan(50_100);
-            page.ids().forEach(pages);
-            nextId = page.nextId();
-        }
-        assertThat(pages.build().toArray())
-                .isEqualTo(Arrays.stream(ids, 30_000, 60_000).sorted().toArray());
+    void refusesToReadVersionThatWasNotRetained() {
+        RangeVersion borrowed = store.getVersion();
+        apply(store, Kind.ADD, "a", 1);
+        assertThat(borrowed.tryRetain()).isFalse();
+        assertThatIllegalStateException().isThrownBy(() -> count(borrowed, "a"));
     }
 
     @Test
-    void separatesTagsWithEqualHashes() throws IOException {
-        Map<Integer, String> tagsByHash = new HashMap<>();
-        String first = null;
-        String second = "";
-        while (first == null) {
-            second = "tag" + random.nextLong();
-            first = tagsByHash.put(TagKey.of(second).hash, second);
+    void copiesOnlyRetainedTagsAndEachOnce() {
+        addDenseTags(10);
+        long usedBytes = heap.getUsedBytes();
+        RangeVersion pinned = store.getVersion().retainTags(TagSet.ofName("t0"));
+        for (int step = 0; step < 100; step++) {
+            apply(store, Kind.REMOVE, "t" + step % 10, 2L * step);
         }
-        RangeStore store = createStore();
-        apply(store, Kind.ADD, first, 1);
-        assertThat(store.getVersion().hasTag(second)).isFalse();
-        apply(store, Kind.ADD, second, 2, 3);
-        apply(store, Kind.ADD, second, 4);
-        for (int round = 0; round < 2; round++) {
-            assertThat(count(store.getVersion(), first)).isEqualTo(1);
-            assertThat(count(store.getVersion(), second)).isEqualTo(3);
-            runCheckpoint(store, true);
-        }
+        assertThat(heap.getUsedBytes() - usedBytes).isBetween((long) BITSET_BYTES, 2L * BITSET_BYTES);
+        assertThat(count(pinned, "t0")).isEqualTo(USER_COUNT / 2);
+        assertThat(count(store.getVersion(), "t0")).isEqualTo(USER_COUNT / 2 - 10);
+        pinned.release();
     }
 
     @Test
-    void compactionRemovesDeletedUsersAndDroppedTagsFromFiles() throws IOException {
-        RangeStore store = createStore();
-        apply(store, Kind.ADD, "a", 1, 2, 1L << 40);
-        apply(store, Kind.ADD, "dropped", 1);
-        runCheckpoint(store, false);
-        assertThat(store.needsCompaction()).isFalse();
-        apply(store, Kind.DELETE_USERS, UpdateBatch.NO_TAG, 2, 1L << 40);
-        apply(store, Kind.DROP, "dropped");
-        runCheckpoint(store, false);
-        assertThat(RangeStore.open(IdInterval.ALL, store.getFiles()).needsCompaction())
-                .isTrue();
+    void evictsUnreadTagsAndUpdatesThemWithoutLoading() throws IOException {
+        addDenseTags(10);
+        assertThat(store.evictTags(Long.MAX_VALUE)).as("unsaved tags").isZero();
+        Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+        count(store.getVersion(), "t0");
+        assertThat(store.evictTags(Long.MAX_VALUE) / BITSET_BYTES).isEqualTo(9);
 
-        RangeStore expected = createStore();
-        apply(expected, Kind.ADD, "a", 1);
-        assertThat(runCheckpoint(store, true)
-                        .getContent()
-                        .mismatch(runCheckpoint(expected, true).getContent()))
-                .isEqualTo(-1);
-        assertThat(store.needsCompaction()).isFalse();
+        apply(store, Kind.ADD, "t1", 1, 3, 5);
+        apply(store, Kind.REMOVE, "t1", 0, 3);
+        assertThat(store.getVersion().computeTagBytes("t1")).isLessThan(100);
+        assertThat(count(store.getVersion(), "t1 XOR t0")).isEqualTo(3);
+        assertThat(store.getVersion().computeTagBytes("t1")).isGreaterThan(BITSET_BYTES);
     }
 
     @Test
-    void smallCheckpointRetainsBaseFileAndReleasesHeap() throws IOException {
-        RangeStore store = createDenseStore();
-        SegmentFile base = store.getFiles().getFirst();
+    void userWhoIsAddedAgainRegainsNoColdOrStagedTag() throws IOException {
+        addDenseTags(2);
+        store.stageUpdates(new UpdateBatch.Builder()
+                .append(Kind.ADD, "staged", IdSet.of(2, 4))
+                .build());
+        Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+        store.evictTags(Long.MAX_VALUE);
+        apply(store, Kind.DELETE_USERS, UpdateBatch.NO_TAG, 2);
+        apply(store, Kind.ADD, "new", 2);
+        store.switchToStaged(new TagSwitch(TagSet.ofName("staged"), "staged"));
+        assertThat(count(store.getVersion(), "new")).isEqualTo(1);
+        assertThat(count(store.getVersion(), "staged")).isEqualTo(1);
+        assertThat(count(store.getVersion(), "new AND ANY(t*, staged)")).isZero();
+    }
+
+    @Test
+    void renumberingKeepsStagedUsersWhoAreNotKnownYet() throws IOException {
+        store.stageUpdates(new UpdateBatch.Builder()
+                .append(Kind.ADD, "a", IdSet.of(7, 1L << 40))
+                .build());
+        Stores.finishCheckpoint(store, store.beginCheckpoint(true), 0);
+        RangeVersion switched = store.getVersion().withSwitchedTags(List.of(new TagSwitch(TagSet.ofName("a"), "a")));
+        assertThat(count(switched, "a AND ALL")).isEqualTo(2);
+        assertThat(count(store.getVersion(), "ALL")).isZero();
+        switched.release();
+    }
+
+    @Test
+    void droppedTagsLeaveNothingToTagsThatReuseTheirIndexes() throws IOException {
         for (int round = 0; round < 3; round++) {
-            apply(store, Kind.ADD, "t1", random.longs(100, 0, 1 << 20).toArray());
-            assertThat(store.getDeltaBytes()).isPositive();
-            SegmentFile delta = runCheckpoint(store, false);
-            assertThat(store.getFiles()).containsExactly(base, delta);
-            assertThat(delta.getByteCount()).isLessThan(base.getByteCount() / 100);
-            assertThat(store.getDeltaBytes()).isZero();
-        }
-    }
-
-    @Test
-    void splitSharesFilesAndDividesStoredBytes() throws IOException {
-        RangeStore left = createDenseStore();
-        long storedBytes = left.getStoredBytes();
-
-        RangeStore right = left.splitOff(1 << 18);
-        assertThat(right.getFiles()).isEqualTo(left.getFiles());
-        assertThat(left.getStoredBytes()).isBetween(storedBytes / 5, storedBytes / 3);
-        assertThat(left.getStoredBytes() + right.getStoredBytes()).isBetween(storedBytes - 2, storedBytes);
-        assertThat(left.needsCompaction()).isTrue();
-        assertThat(runCheckpoint(left, true).getByteCount()).isLessThan(storedBytes / 3);
-        assertThat(left.needsCompaction()).isFalse();
-
-        assertThatThrownBy(() -> left.splitOff(5)).isInstanceOf(IllegalArgumentException.class);
-    }
-
-    @Test
-    void halvesShareHeapDeltasWithoutSeeingEachOthersChanges() throws IOException {
-        RangeStore left = createStore();
-        apply(left, Kind.ADD, "a", 1, 2, 3, 70_000);
-        long storedBytes = left.getStoredBytes();
-
-        RangeStore right = left.splitOff(1 << 16);
-        assertThat(left.getStoredBytes()).isCloseTo(storedBytes * 3 / 4, within(1L));
-        assertThat(right.getStoredBytes()).isEqualTo(storedBytes - left.getStoredBytes());
-        apply(left, Kind.DROP, "a");
-        apply(left, Kind.ADD, "b", 4);
-        apply(right, Kind.ADD, "a", 70_001);
-        right.abortCheckpoint(right.beginCheckpoint(false));
-        SegmentFile file = runCheckpoint(right, false);
-
-        assertThat(left.getVersion().listTags("", null, 3)).containsExactly("b");
-        assertThat(right.getVersion().listTags("", null, 3)).containsExactly("a");
-        assertThat(Plan.compile(new Expression.Tag("a")).selectAll(right.getVersion()))
-                .isEqualTo(IdSet.of(70_000, 70_001));
-        assertThat(right.getStoredBytes()).isEqualTo(file.getByteCount());
-    }
-
-    @Test
-    void rejectsEveryDamagedByteAndTruncation() throws IOException {
-        RangeStore store = createStore();
-        apply(store, Kind.ADD, "a", 1, 70_000, 1L << 50);
-        byte[] bytes = Stores.writeBytes(store.beginCheckpoint(true));
-        for (int index = 0; index < bytes.length; index++) {
-            byte[] damaged = bytes.clone();
-            damaged[index] ^= 0x10;
-            for (byte[] content : List.of(damaged, Arrays.copyOf(bytes, index))) {
-                assertThatThrownBy(() -> SegmentFile.open("a", MemorySegment.ofArray(content)))
-                        .isInstanceOf(CorruptSegmentException.class);
+            for (int tag = 0; tag < 2_000; tag++) {
+                apply(store, Kind.ADD, "round" + round + ":" + tag, round);
+                apply(store, Kind.DROP, "round" + (round - 1) + ":" + tag);
             }
+            Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+            System.gc();
+            assertThat(store.getVersion().listKeys("")).hasSize(2_000);
+            assertThat(count(store.getVersion(), "ANY(round*)")).isEqualTo(1);
         }
     }
 
     @Test
-    void checkpointDoesNotCopyBytesThatWereDamagedAfterOpening() throws IOException {
-        RangeStore store = createStore();
-        apply(store, Kind.ADD, "a", 1, 70_000, 1L << 50);
-        apply(store, Kind.ADD, "b", LongStream.range(0, 100).toArray());
-        MemorySegment content = runCheckpoint(store, true).getContent();
-        apply(store, Kind.ADD, "a", random.longs(500, 0, 65_536).toArray());
-        for (long offset = 0; offset < content.byteSize(); offset++) {
-            byte original = content.get(ValueLayout.JAVA_BYTE, offset);
-            content.set(ValueLayout.JAVA_BYTE, offset, (byte) ~original);
-            for (boolean forceCompaction : List.of(false, true)) {
-                Checkpoint checkpoint = store.beginCheckpoint(forceCompaction);
-                assertThatThrownBy(() -> Stores.writeBytes(checkpoint)).isInstanceOf(CorruptSegmentException.class);
-                store.abortCheckpoint(checkpoint);
-            }
-            content.set(ValueLayout.JAVA_BYTE, offset, original);
-        }
-    }
-
-    @Test
-    void readersSeeWholeBatchesWhileWriterAppliesAndCheckpoints() throws IOException {
-        RangeStore store = createDenseStore();
-        store.saveTag("twin", Plan.compile(new Expression.Tag("t1")));
+    void readersSeeWholeBatchesWhileWriterEditsCheckpointsAndEvicts() throws Exception {
         AtomicReference<RangeVersion> published = new AtomicReference<>(store.getVersion());
-        CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> {
-            for (RangeVersion version = published.get(); version != null; version = published.get()) {
-                assertThat(count(version, "t1 XOR twin")).isZero();
+        AtomicBoolean isDone = new AtomicBoolean();
+        try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
+            List<Future<Integer>> readers = IntStream.range(0, 3)
+                    .mapToObj(_ -> threads.submit(() -> compareTwins(published, isDone)))
+                    .toList();
+            try {
+                SplittableRandom random = new SplittableRandom(1);
+                for (int step = 1; step <= 4_000; step++) {
+                    int pair = random.nextInt(4);
+                    IdSet ids =
+                            IdSet.of(random.longs(1 << (2 * pair), 0, 100_000).toArray());
+                    Kind kind = random.nextInt(3) == 0 ? Kind.REMOVE : Kind.ADD;
+                    store.apply(new UpdateBatch.Builder()
+                            .append(kind, "a" + pair, ids)
+                            .append(kind, "b" + pair, ids)
+                            .build());
+                    if (step % 100 == 0) {
+                        Stores.finishCheckpoint(store, store.beginCheckpoint(step % 500 == 0), 0);
+                        store.evictTags(Long.MAX_VALUE);
+                        store.evictTags(Long.MAX_VALUE);
+                    }
+                    published.set(store.getVersion());
+                }
+            } finally {
+                isDone.set(true);
             }
-        });
-        for (int round = 0; round < 2_000; round++) {
-            Kind kind = round % 3 == 0 ? Kind.REMOVE : Kind.ADD;
-            IdSet ids = IdSet.of(random.longs(20, 0, 1 << 20).toArray());
-            store.apply(new UpdateBatch.Builder()
-                    .append(kind, "t1", ids)
-                    .append(kind, "twin", ids)
-                    .build());
-            if (round % 100 == 99) {
-                runCheckpoint(store, round % 500 == 499);
+            int comparisonCount = 0;
+            for (Future<Integer> reader : readers) {
+                comparisonCount += reader.get();
             }
-            published.set(store.getVersion());
+            assertThat(comparisonCount).isPositive();
         }
-        published.set(null);
-        reader.join();
     }
 
-    private RangeStore createDenseStore() throws IOException {
-        RangeStore store = createStore();
-        for (int index = 0; index < 8; index++) {
-            apply(store, Kind.ADD, "t" + index, random.longs(50_000, 0, 1 << 20).toArray());
+    private static int compareTwins(AtomicReference<RangeVersion> published, AtomicBoolean isDone)
+            throws InterruptedException {
+        int comparisonCount = 0;
+        while (!isDone.get()) {
+            RangeVersion version = published.get();
+            if (version.tryRetain()) {
+                long expected = count(version, "ANY(a*)");
+                assertThat(count(version, "ANY(a0 XOR b0, a1 XOR b1, a2 XOR b2, a3 XOR b3)"))
+                        .isZero();
+                assertThat(count(version, "ANY(b*)")).isEqualTo(expected);
+                version.release();
+                // Lets the writer edit in place too.
+                Thread.sleep(++comparisonCount % 2);
+            }
         }
-        runCheckpoint(store, true);
-        return store;
+        return comparisonCount;
+    }
+
+    private void addDenseTags(int tagCount) {
+        apply(
+                store,
+                Kind.ADD_KNOWN_USERS,
+                UpdateBatch.NO_TAG,
+                LongStream.range(0, USER_COUNT).toArray());
+        for (int tag = 0; tag < tagCount; tag++) {
+            apply(
+                    store,
+                    Kind.ADD,
+                    "t" + tag,
+                    LongStream.range(0, USER_COUNT / 2).map(id -> 2 * id).toArray());
+        }
     }
 }

@@ -67,7 +67,7 @@ final class ReferenceModel {
                 operands.stream()
                         .reduce((left, right) -> subtract(unite(left, right), intersect(left, right)))
                         .orElseThrow();
-            case Expression.Pattern _ -> throw new IllegalArgumentException("a pattern is not an expression");
+            default -> throw new IllegalArgumentException("the model cannot evaluate " + expression);
         };
     }
 

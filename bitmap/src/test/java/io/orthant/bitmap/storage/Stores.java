@@ -6,43 +6,47 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.segment.ByteArrayFile;
+import io.orthant.bitmap.segment.CheckpointWriter;
+import io.orthant.bitmap.segment.PurgeState;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.segment.SegmentSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Shortcuts for tests. */
 public final class Stores {
     private Stores() {}
 
-    static RangeStore createStore() {
-        return RangeStore.open(IdInterval.ALL, List.of());
-    }
-
     public static void apply(RangeStore store, UpdateBatch.Kind kind, String tag, long... userIds) {
         store.apply(
                 new UpdateBatch.Builder().append(kind, tag, IdSet.of(userIds)).build());
     }
 
-    static byte[] writeBytes(Checkpoint checkpoint) throws IOException {
+    /** Writes a file after the first {@code retainedCount} files of the store, and ends the checkpoint. */
+    public static SegmentSource finishCheckpoint(RangeStore store, Checkpoint checkpoint, int retainedCount)
+            throws IOException {
+        List<SegmentFile> oldFiles = SegmentSource.listFiles(store);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        checkpoint.writeTo(Channels.newChannel(output));
-        return output.toByteArray();
+        new CheckpointWriter(checkpoint, new PurgeState(0, false), Channels.newChannel(output))
+                .writeFile(oldFiles, retainedCount);
+        List<SegmentFile> files = new ArrayList<>(oldFiles.subList(0, retainedCount));
+        files.add(SegmentFile.open("segment", new ByteArrayFile(output.toByteArray())));
+        SegmentSource source = new SegmentSource(files, _ -> {});
+        if (checkpoint.isRenumbering()) {
+            store.finishRenumbering(
+                    checkpoint,
+                    source.loadStore(store.getHeap(), checkpoint.getVersion().getInterval()));
+        } else {
+            store.finishCheckpoint(checkpoint, source);
+        }
+        return source;
     }
 
-    static SegmentFile writeFile(Checkpoint checkpoint) throws IOException {
-        return SegmentFile.open("segment", MemorySegment.ofArray(writeBytes(checkpoint)));
-    }
-
-    public static SegmentFile runCheckpoint(RangeStore store, boolean forceCompaction) throws IOException {
-        Checkpoint checkpoint = store.beginCheckpoint(forceCompaction);
-        SegmentFile file = writeFile(checkpoint);
-        store.finishCheckpoint(checkpoint, file);
-        return file;
-    }
-
-    static long count(RangeVersion version, String expression) {
+    public static long count(RangeVersion version, String expression) {
         return Evaluator.getForCurrentThread()
                 .count(Plan.compile(ExpressionParser.parse(expression)), version, IdInterval.ALL);
     }

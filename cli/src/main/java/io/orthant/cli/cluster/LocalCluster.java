@@ -4,6 +4,7 @@ import io.orthant.client.ClientBuilder;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.StopSafety;
 import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.SharedMemoryFile;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +63,7 @@ public final class LocalCluster implements AutoCloseable {
                 cluster.startNodes(cluster.getNodes());
                 cluster.initialize();
                 cluster.awaitServing();
+                cluster.checkIdType();
             } catch (IOException | RuntimeException e) {
                 if (!keepsNodesOnFailure) {
                     NodeProcesses.stop(cluster.children.getRunning().values());
@@ -361,7 +364,8 @@ public final class LocalCluster implements AutoCloseable {
                     // A short timeout lets the launcher notice a node that has exited.
                     client.getAdmin()
                             .withTimeout(Duration.ofSeconds(5))
-                            .initialize(getNodes().size());
+                            .initialize(
+                                    getNodes().size(), Objects.requireNonNullElse(options.idType(), IdType.INTEGER));
                 } catch (OrthantException e) {
                     if (e.getCode() != ErrorCode.CONFLICT) {
                         throw e;
@@ -372,6 +376,19 @@ public final class LocalCluster implements AutoCloseable {
         }
         file = file.markInitialized();
         file.write(directory);
+    }
+
+    private void checkIdType() throws IOException {
+        if (options.idType() == null) {
+            return;
+        }
+        try (OrthantClient client = createClientBuilder().build()) {
+            IdType idType = client.getIdType();
+            if (idType != options.idType()) {
+                throw new IllegalArgumentException(directory + " holds a cluster of " + idType.getWireName()
+                        + " IDs, which --id-type cannot change");
+            }
+        }
     }
 
     private OrthantClient connectDirectly(LocalNode node) throws IOException {

@@ -1,5 +1,6 @@
 package io.orthant.cli.cluster;
 
+import io.orthant.client.api.IdType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverArguments further arguments of {@code orthant server} by node index; they may include {@code --seeds}
  * @param jvmOptions further options of every node's JVM
  * @param environment further environment variables of every node
+ * @param idType null accepts that of an existing cluster, and gives a new one integer IDs
  */
 public record LocalClusterOptions(
         int nodeCount,
@@ -23,7 +25,8 @@ public record LocalClusterOptions(
         boolean isDetached,
         IntFunction<List<String>> serverArguments,
         List<String> jvmOptions,
-        Map<String, String> environment) {
+        Map<String, String> environment,
+        @Nullable IdType idType) {
     public static final int DEFAULT_BASE_PORT = 7700;
 
     public LocalClusterOptions {
@@ -48,7 +51,7 @@ public record LocalClusterOptions(
             boolean isDetached,
             IntFunction<List<String>> serverArguments,
             List<String> jvmOptions) {
-        this(nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, Map.of());
+        this(nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, Map.of(), null);
     }
 
     /** Returns options for nodes on free ports that end with this process. */
@@ -59,21 +62,26 @@ public record LocalClusterOptions(
 
     public LocalClusterOptions withHeap(String newHeap) {
         return new LocalClusterOptions(
-                nodeCount, basePort, newHeap, isSecure, isDetached, serverArguments, jvmOptions, environment);
+                nodeCount, basePort, newHeap, isSecure, isDetached, serverArguments, jvmOptions, environment, idType);
     }
 
     public LocalClusterOptions withEnvironment(Map<String, String> variables) {
         return new LocalClusterOptions(
-                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, variables);
+                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, variables, idType);
+    }
+
+    public LocalClusterOptions withIdType(@Nullable IdType newIdType) {
+        return new LocalClusterOptions(
+                nodeCount, basePort, heap, isSecure, isDetached, serverArguments, jvmOptions, environment, newIdType);
     }
 
     public LocalClusterOptions withSecurity() {
         return new LocalClusterOptions(
-                nodeCount, basePort, heap, true, isDetached, serverArguments, jvmOptions, environment);
+                nodeCount, basePort, heap, true, isDetached, serverArguments, jvmOptions, environment, idType);
     }
 
     public LocalClusterOptions withServerArguments(IntFunction<List<String>> arguments) {
         return new LocalClusterOptions(
-                nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions, environment);
+                nodeCount, basePort, heap, isSecure, isDetached, arguments, jvmOptions, environment, idType);
     }
 }

@@ -3,6 +3,7 @@ package io.orthant.cli.command;
 import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.DatasetLoader;
 import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.IdKind;
 import io.orthant.benchmarks.workload.Profile;
 import io.orthant.client.OrthantClient;
 import java.io.IOException;
@@ -32,6 +33,9 @@ final class BenchDatasetOptions {
     @Nullable
     Integer tagCount;
 
+    @Option(names = "--ids", description = "dense (default), snowflake or hashed.")
+    IdKind idKind = IdKind.DENSE;
+
     @Option(
             names = "--import-threads",
             description = "Bundles in flight from this machine (default: ${DEFAULT-VALUE}).")
@@ -43,7 +47,8 @@ final class BenchDatasetOptions {
                 seed,
                 Objects.requireNonNullElse(userCount, defaults.userCount()),
                 Objects.requireNonNullElse(tagCount, defaults.tagCount()),
-                defaults.densityFactor());
+                defaults.densityFactor(),
+                idKind);
     }
 
     /** Loads the data that runs query, or with {@code tagPrefix} a copy that they ignore. */

@@ -115,6 +115,7 @@ final class BenchRunOptions {
         // The check of a large run takes minutes, and the latencies must outlive its failure.
         writeResult(run.getUncheckedResult(), group);
         BenchmarkResult result = run.checkAnswers();
+        report.printResidentMemory(result);
         report.printCheck(result.check());
         writeResult(result, group);
         return result.check().wrongCount() == 0 ? 0 : 1;

@@ -40,7 +40,7 @@ public final class BreakdownCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             BreakdownResponse response =
                     client.getBreakdown(expression, new TagSelection(prefix, tags, top), query.toOptions());
-            QueryArguments.reportUnverifiedTags(response.unverifiedTags());
+            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
             output.printTagCounts(response, response.tags());
         }
         return 0;

@@ -4,6 +4,7 @@ import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.cli.cluster.LocalNode;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.IdType;
 import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +51,12 @@ public final class ClusterCommand {
                     @Nullable
                     String heap,
             @Option(names = "--secure", description = "Create the cluster with TLS and tokens.") boolean isSecure,
+            @Option(
+                            names = "--id-type",
+                            paramLabel = "TYPE",
+                            description = "User IDs of a new cluster: integer (the default) or string.")
+                    @Nullable
+                    IdType idType,
             @Parameters(
                             paramLabel = "SERVER_OPTION",
                             description = "After --: further options of a new cluster's servers.")
@@ -67,13 +74,14 @@ public final class ClusterCommand {
         LocalCluster cluster = LocalCluster.start(
                 location.directory,
                 new LocalClusterOptions(
-                        Objects.requireNonNullElse(nodeCount, 3),
-                        Objects.requireNonNullElse(basePort, LocalClusterOptions.DEFAULT_BASE_PORT),
-                        heap,
-                        isSecure,
-                        true,
-                        index -> Objects.requireNonNullElse(serverArguments, List.of()),
-                        getJvmOptions()));
+                                Objects.requireNonNullElse(nodeCount, 3),
+                                Objects.requireNonNullElse(basePort, LocalClusterOptions.DEFAULT_BASE_PORT),
+                                heap,
+                                isSecure,
+                                true,
+                                index -> Objects.requireNonNullElse(serverArguments, List.of()),
+                                getJvmOptions())
+                        .withIdType(idType));
         if ((nodeCount != null && nodeCount != cluster.getNodes().size())
                 || (basePort != null && !cluster.getUrls().getFirst().endsWith(":" + basePort))) {
             System.err.println("orthant: warning: " + location.directory + " already holds a cluster, which keeps its"

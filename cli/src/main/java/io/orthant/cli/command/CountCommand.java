@@ -24,7 +24,7 @@ public final class CountCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             CountResponse response = client.count(String.join(" ", words), query.toOptions());
-            QueryArguments.reportUnverifiedTags(response.unverifiedTags());
+            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
             Terminal.printCount(response.count());
         }
         return 0;

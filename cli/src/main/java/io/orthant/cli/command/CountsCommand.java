@@ -28,7 +28,7 @@ public final class CountsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             CountsResponse response = client.countAll(expressions, query.toOptions());
-            QueryArguments.reportUnverifiedTags(response.unverifiedTags());
+            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
             output.print(
                     response,
                     List.of("expression", "count"),

@@ -1,8 +1,11 @@
 package io.orthant.cli.command;
 
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.cli.importing.Source;
 import io.orthant.client.OrthantClient;
+import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.ingest.InvalidImportException;
 import io.orthant.server.ingest.TableImportReader;
 import java.io.EOFException;
@@ -13,8 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
+import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,26 +46,44 @@ public final class DeleteUsersCommand implements Callable<Integer> {
         if (arguments.isEmpty() && file == null) {
             throw new IllegalArgumentException("pass user IDs or --file");
         }
-        // A deletion cannot be undone, so all input is validated before the first request.
-        LongStream.Builder parsed = LongStream.builder();
-        arguments.forEach(argument -> parsed.add(parseUserId(argument)));
-        if (file != null) {
-            readUserIds(file, parsed);
-        }
-        long[] userIds = parsed.build().toArray();
         try (OrthantClient client = connection.connect()) {
-            for (int start = 0; start < userIds.length; start += IDS_PER_REQUEST) {
-                client.deleteUsers(
-                        Arrays.copyOfRange(userIds, start, Math.min(userIds.length, start + IDS_PER_REQUEST)));
+            // A deletion cannot be undone, so all input is validated before the first deletion.
+            IdScheme scheme = IdScheme.of(client.getIdType());
+            List<IdSet> parts = new ArrayList<>();
+            parts.add(parseArguments(scheme));
+            if (file != null) {
+                readUserIds(file, scheme, parts::add);
             }
+            parts.forEach(part -> deleteUsers(client, scheme, part));
+            long idCount = parts.stream().mapToLong(IdSet::getCardinality).sum();
+            System.err.println("Deleted " + Terminal.formatNumber(idCount) + " user IDs");
         }
-        System.err.println("Deleted " + Terminal.formatNumber(userIds.length) + " user IDs");
         return 0;
     }
 
-    private static void readUserIds(Path file, LongConsumer userIds) throws IOException {
+    private IdSet parseArguments(IdScheme scheme) {
+        return scheme.hasStrings()
+                ? IdSet.ofStrings(arguments.stream()
+                        .map(text -> StringId.parse(text, scheme.hash()))
+                        .toList())
+                : IdSet.of(arguments.stream()
+                        .mapToLong(DeleteUsersCommand::parseUserId)
+                        .toArray());
+    }
+
+    /** The API also takes integer IDs as text. */
+    private static void deleteUsers(OrthantClient client, IdScheme scheme, IdSet userIds) {
+        List<String> texts = scheme.hasStrings()
+                ? userIds.listStrings().stream().map(StringId::toString).toList()
+                : Arrays.stream(userIds.toArray()).mapToObj(Long::toString).toList();
+        for (int start = 0; start < texts.size(); start += IDS_PER_REQUEST) {
+            client.deleteUsers(texts.subList(start, Math.min(texts.size(), start + IDS_PER_REQUEST)));
+        }
+    }
+
+    private static void readUserIds(Path file, IdScheme scheme, Consumer<IdSet> userIds) throws IOException {
         try (InputStream input = Source.openFile(file)) {
-            ImportCommand.printIgnoredColumns(TableImportReader.readUserIds(input, userIds));
+            ImportCommand.printIgnoredColumns(TableImportReader.readUserIds(input, scheme, userIds));
         } catch (InvalidImportException | ZipException | EOFException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }

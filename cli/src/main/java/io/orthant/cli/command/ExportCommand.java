@@ -55,7 +55,7 @@ public final class ExportCommand implements Callable<Integer> {
         }
         try (OrthantClient client = connection.connect()) {
             Export export = client.export(expression, query.toOptions());
-            QueryArguments.reportUnverifiedTags(export.getUnverifiedTags());
+            QueryArguments.reportEmptyTags(export.getUnverifiedTags(), export.getUnknownTags());
             if (file == null || Set.of("-", "/dev/stdout").contains(file.toString())) {
                 export.writeTo(Terminal.openOutput(), format);
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {

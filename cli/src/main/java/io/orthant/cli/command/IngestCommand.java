@@ -88,6 +88,7 @@ public final class IngestCommand {
                                 stopsAtEnd,
                                 allowsExpiredStart,
                                 allowsCompaction),
+                        client.getIdType(),
                         client::updateAsync,
                         () -> client.getAsync("/v1/cluster", ClusterResponse.class)
                                 .thenApply(ClusterResponse::clusterId));

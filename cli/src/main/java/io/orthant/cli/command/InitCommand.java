@@ -3,6 +3,7 @@ package io.orthant.cli.command;
 import io.orthant.client.AdminClient;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
@@ -15,6 +16,12 @@ public final class InitCommand implements Runnable {
 
     @Option(names = "--nodes", required = true, paramLabel = "N", description = "The number of servers to wait for.")
     private int nodeCount;
+
+    @Option(
+            names = "--id-type",
+            paramLabel = "TYPE",
+            description = "The user IDs: integer (the default) or string. It cannot be changed later.")
+    private IdType idType = IdType.INTEGER;
 
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
@@ -30,7 +37,7 @@ public final class InitCommand implements Runnable {
     private void initialize(AdminClient admin) {
         for (int attempt = 1; ; attempt++) {
             try {
-                admin.initialize(nodeCount);
+                admin.initialize(nodeCount, idType);
                 return;
             } catch (OrthantException e) {
                 if (e.getCode() != ErrorCode.TRANSPORT || attempt == MAX_CONNECT_ATTEMPTS) {

@@ -30,7 +30,7 @@ public final class OverlapCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             OverlapResponse response = client.getOverlap(expressions, query.toOptions());
-            QueryArguments.reportUnverifiedTags(response.unverifiedTags());
+            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
             List<List<Object>> rows = new ArrayList<>();
             for (int index = 0; index < expressions.size(); index++) {
                 rows.add(Stream.<Object>concat(

@@ -20,7 +20,9 @@ final class QueryArguments {
         return new QueryOptions(fromId, toId, allowUnknownTags, null);
     }
 
-    static void reportUnverifiedTags(@Nullable List<String> tags) {
+    /** A response has at most one of the two lists. */
+    static void reportEmptyTags(@Nullable List<String> unverifiedTags, @Nullable List<String> unknownTags) {
+        List<String> tags = unknownTags == null || unknownTags.isEmpty() ? unverifiedTags : unknownTags;
         if (tags != null && !tags.isEmpty()) {
             System.err.println("orthant: warning: no reachable range knows these tags, so they were read as empty: "
                     + String.join(", ", tags));

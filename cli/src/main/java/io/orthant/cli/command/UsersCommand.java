@@ -1,7 +1,7 @@
 package io.orthant.cli.command;
 
 import io.orthant.client.OrthantClient;
-import io.orthant.client.api.UsersResponse;
+import io.orthant.client.api.StringUsersResponse;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.concurrent.Callable;
@@ -27,11 +27,11 @@ public final class UsersCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
-            UsersResponse page = client.listUsers(expression, limit, query.toOptions());
-            QueryArguments.reportUnverifiedTags(page.unverifiedTags());
+            StringUsersResponse page = client.listStringUsers(expression, limit, query.toOptions());
+            QueryArguments.reportEmptyTags(page.unverifiedTags(), page.unknownTags());
             Writer output = Terminal.openWriter();
-            for (long userId : page.userIds()) {
-                output.append(Long.toString(userId)).append('\n');
+            for (String userId : page.userIds()) {
+                output.append(userId).append('\n');
             }
             output.flush();
             if (page.nextId() != null) {

@@ -1,6 +1,8 @@
 package io.orthant.cli.kafka;
 
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.Update;
+import io.orthant.server.ingest.IdScheme;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +77,7 @@ public final class KafkaIngest {
     }
 
     private final Settings settings;
+    private final IdScheme idScheme;
     private final UpdateSender sender;
     private final ClusterBinding binding;
     private final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
@@ -90,11 +93,13 @@ public final class KafkaIngest {
     private @Nullable String invalidRecordError;
 
     /** @param clusterIdFetcher asks the cluster that {@code sender} writes to for its ID */
-    public KafkaIngest(Settings settings, UpdateSender sender, Supplier<CompletableFuture<String>> clusterIdFetcher)
+    public KafkaIngest(
+            Settings settings, IdType idType, UpdateSender sender, Supplier<CompletableFuture<String>> clusterIdFetcher)
             throws IOException {
         binding = new ClusterBinding(clusterIdFetcher);
         this.settings = settings;
         this.sender = sender;
+        idScheme = IdScheme.of(idType);
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
@@ -219,7 +224,7 @@ public final class KafkaIngest {
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
                 Update update = null;
                 try {
-                    update = UpdateRecords.decodeUpdate(record.value());
+                    update = UpdateRecords.decodeUpdate(record.value(), idScheme);
                 } catch (IllegalArgumentException e) {
                     String error = "invalid record in topic " + record.topic() + ", partition " + record.partition()
                             + ", at offset " + record.offset() + ": " + e.getMessage();

@@ -50,7 +50,7 @@ final class PartitionWriter {
             OffsetAndMetadata nextPosition,
             @Nullable Update update) {
         int getWeight() {
-            return update == null ? 1 : Math.max(1, update.userIds().length);
+            return update == null ? 1 : Math.max(1, update.getUserCount());
         }
     }
 

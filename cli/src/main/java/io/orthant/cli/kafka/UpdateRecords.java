@@ -6,8 +6,11 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.Update;
+import io.orthant.server.ingest.IdScheme;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the value of a record. It checks all that the server would, so that one record cannot fail a whole request. */
@@ -20,7 +23,7 @@ final class UpdateRecords {
     private UpdateRecords() {}
 
     /** @throws IllegalArgumentException with the cause if {@code value} is not a valid update */
-    static Update decodeUpdate(byte @Nullable [] value) {
+    static Update decodeUpdate(byte @Nullable [] value, IdScheme scheme) {
         if (value == null) {
             throw new IllegalArgumentException("the value is null");
         }
@@ -29,6 +32,7 @@ final class UpdateRecords {
             Update.Op op = null;
             String tag = null;
             long[] userIds = null;
+            List<String> stringIds = List.of();
             for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
                 JsonToken token = json.nextToken();
                 switch (field) {
@@ -42,8 +46,14 @@ final class UpdateRecords {
                     }
                     case "user_id", "user_ids" -> {
                         check(userIds == null, "user_id or user_ids occurs twice");
-                        userIds =
-                                token == JsonToken.START_ARRAY ? decodeUserIds(json) : new long[] {decodeUserId(json)};
+                        if (scheme.hasStrings()) {
+                            userIds = new long[0];
+                            stringIds = decodeStringIds(json, scheme);
+                        } else {
+                            userIds = token == JsonToken.START_ARRAY
+                                    ? decodeUserIds(json)
+                                    : new long[] {decodeUserId(json)};
+                        }
                     }
                     default -> json.skipChildren();
                 }
@@ -53,7 +63,7 @@ final class UpdateRecords {
                 throw new IllegalArgumentException(
                         (op == null ? "op" : tag == null ? "tag" : "user_ids") + " is missing");
             }
-            return new Update(op, tag, userIds);
+            return new Update(op, tag, userIds, stringIds);
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "invalid JSON: "
@@ -75,13 +85,29 @@ final class UpdateRecords {
         long[] userIds = new long[1];
         int count = 0;
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            check(count < MAX_USER_ID_COUNT, "user_ids has more than " + MAX_USER_ID_COUNT + " elements");
+            checkIdCount(count + 1);
             if (count == userIds.length) {
                 userIds = Arrays.copyOf(userIds, count * 2);
             }
             userIds[count++] = decodeUserId(json);
         }
         return count == userIds.length ? userIds : Arrays.copyOf(userIds, count);
+    }
+
+    private static List<String> decodeStringIds(JsonParser json, IdScheme scheme) throws IOException {
+        if (!json.hasToken(JsonToken.START_ARRAY)) {
+            return List.of(scheme.readStringId(json).toString());
+        }
+        List<String> userIds = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            userIds.add(scheme.readStringId(json).toString());
+            checkIdCount(userIds.size());
+        }
+        return userIds;
+    }
+
+    private static void checkIdCount(int count) {
+        check(count <= MAX_USER_ID_COUNT, "user_ids has more than " + MAX_USER_ID_COUNT + " elements");
     }
 
     private static long decodeUserId(JsonParser json) throws IOException {

@@ -4,4 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts of several expressions, all from the same version of each range. */
-public record CountsResponse(long[] counts, @Nullable List<String> unverifiedTags) {}
+public record CountsResponse(
+        long[] counts,
+        @Nullable List<String> unverifiedTags,
+        @Nullable List<String> unknownTags) {}

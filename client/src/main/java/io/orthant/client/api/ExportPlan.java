@@ -12,7 +12,9 @@ public record ExportPlan(
         long count,
         List<Part> parts,
         @Nullable List<String> unverifiedTags,
-        @Nullable String version) {
+        @Nullable List<String> unknownTags,
+        @Nullable String version,
+        @Nullable IdType idType) {
     /** A half-open interval and the HTTP URLs of its replicas, the leader first. */
     public record Part(long fromId, @Nullable Long toId, List<String> urls) {}
 }

@@ -4,4 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Pairwise intersections: {@code counts[i][j]} users match both expression i and expression j. */
-public record OverlapResponse(long[][] counts, @Nullable List<String> unverifiedTags) {}
+public record OverlapResponse(
+        long[][] counts,
+        @Nullable List<String> unverifiedTags,
+        @Nullable List<String> unknownTags) {}

@@ -8,4 +8,5 @@ import org.jspecify.annotations.Nullable;
 public record UsersResponse(
         long[] userIds,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long nextId,
-        @Nullable List<String> unverifiedTags) {}
+        @Nullable List<String> unverifiedTags,
+        @Nullable List<String> unknownTags) {}

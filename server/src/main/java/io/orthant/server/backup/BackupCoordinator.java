@@ -89,7 +89,7 @@ public final class BackupCoordinator {
         this.queries = queries;
         this.root = backupDirectory;
         tasks = new TaskClient(environment, transport);
-        worker = new BackupWorker(environment, transport, queries, writes, admin, backupDirectory);
+        worker = new BackupWorker(environment, transport, view, queries, writes, admin, backupDirectory);
         restores = new RestoreProtocol(environment, queries, writes, STEP_TIMEOUT);
     }
 
@@ -110,8 +110,8 @@ public final class BackupCoordinator {
             try {
                 AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
                 List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval, version));
-                Manifest manifest =
-                        new Manifest(Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, files);
+                Manifest manifest = new Manifest(
+                        Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, view.getIdType(), files);
                 manifest.checkTiling();
                 for (FileEntry file : files) {
                     // Also proves that each node wrote to the directory that this node sees.
@@ -142,6 +142,11 @@ public final class BackupCoordinator {
         BackupDirectory directory = new BackupDirectory(root, name);
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
+            if (manifest.idType() != view.getIdType()) {
+                throw new IOException("it holds " + manifest.idType().getWireName() + " IDs, and this cluster has "
+                        + view.getIdType().getWireName() + " IDs; restore it into a cluster founded with --id-type "
+                        + manifest.idType().getWireName());
+            }
             restores.restoreBackup(new StoredBackup(name, manifest)).join();
             return manifest.createSummary(name);
         });

@@ -3,8 +3,10 @@ package io.orthant.server.backup;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.TaskRequest;
@@ -16,6 +18,7 @@ import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.ingest.DenseRegions;
 import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
@@ -53,6 +56,7 @@ final class BackupWorker {
 
     private final Environment environment;
     private final Transport transport;
+    private final ClusterView view;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final ClusterAdmin admin;
@@ -81,12 +85,14 @@ final class BackupWorker {
     BackupWorker(
             Environment environment,
             Transport transport,
+            ClusterView view,
             QueryCoordinator queries,
             WriteCoordinator writes,
             ClusterAdmin admin,
             @Nullable Path root) {
         this.environment = environment;
         this.transport = transport;
+        this.view = view;
         this.queries = queries;
         this.writes = writes;
         this.admin = admin;
@@ -123,8 +129,14 @@ final class BackupWorker {
         scheduleExpiry(execution);
         RangeVersion version =
                 request.task() instanceof WriteTask write ? queries.findPinnedVersion(write.pin()) : null;
+        if (version != null) {
+            version.retain();
+        }
         threads.execute(() -> {
             TaskStatus status = runTask(request, version, execution);
+            if (version != null) {
+                version.release();
+            }
             environment.loop().execute(() -> {
                 execution.status = status;
                 transport.send(nodeId, Transport.Lane.INTERACTIVE, status);
@@ -158,7 +170,7 @@ final class BackupWorker {
                 case RestoreTask task -> restoreFile(directory, task, execution);
             };
             return new TaskStatus(taskId, State.DONE, file, "");
-        } catch (CancellationException e) {
+        } catch (CancellationException | UnreadableTagException e) {
             return new TaskStatus(taskId, State.INTERRUPTED, null, String.valueOf(e.getMessage()));
         } catch (NoSuchFileException e) {
             return new TaskStatus(taskId, State.FAILED, null, "file " + e.getFile() + " is missing");
@@ -195,6 +207,10 @@ final class BackupWorker {
         RangeFile.readFile(directory, task.file(), regions::addBatch);
         regions.announceRegions(admin);
         RangeFile.readFile(directory, task.file(), batch -> {
+            // The manifest has no checksum, and a range must never mix the two types.
+            if (!batch.hasOnlyIds(view.getIdType() == IdType.STRING)) {
+                throw new IOException("the IDs in file " + task.file().name() + " are not of the manifest's id_type");
+            }
             do {
                 execution.checkNotAbandoned();
             } while (!tryWriteBatch(batch, task.epoch()));

@@ -3,7 +3,9 @@ package io.orthant.server.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.Json;
 import java.io.IOException;
 import java.util.List;
@@ -14,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param files in ascending order; their intervals tile the ID space
  */
-public record Manifest(int formatVersion, String backupId, String createdAt, List<FileEntry> files) {
-    static final int FORMAT_VERSION = 1;
+public record Manifest(int formatVersion, String backupId, String createdAt, IdType idType, List<FileEntry> files) {
+    /** Version 1 has no {@code id_type}, and integer IDs. */
+    static final int FORMAT_VERSION = 2;
 
     /**
      * One version of one range.
@@ -39,9 +42,12 @@ public record Manifest(int formatVersion, String backupId, String createdAt, Lis
 
     static Manifest parse(byte[] json) throws IOException {
         JsonNode tree = Json.MAPPER.readTree(json);
-        if (tree.path("format_version").asInt() != FORMAT_VERSION) {
+        int version = tree.path("format_version").asInt();
+        if (version == 1) {
+            ((ObjectNode) tree).put("id_type", IdType.INTEGER.getWireName());
+        } else if (version != FORMAT_VERSION) {
             throw new IOException("the manifest has format_version " + tree.get("format_version")
-                    + ", and this release reads " + FORMAT_VERSION);
+                    + ", and this release reads 1 to " + FORMAT_VERSION);
         }
         Manifest manifest = Json.MAPPER
                 .readerFor(Manifest.class)

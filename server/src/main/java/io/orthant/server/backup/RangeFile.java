@@ -83,7 +83,6 @@ public final class RangeFile {
                 output.writeInt(batch.getBytes().length);
                 output.write(batch.getBytes());
             });
-            version.verifyFiles();
             output.writeInt(0);
             channel.force(true);
             String sha256 = HexFormat.of().formatHex(digest.digest());

@@ -104,9 +104,13 @@ public final class HttpServer implements AutoCloseable {
     public static List<Endpoint> listEndpoints(NodeServices services, PrometheusMeterRegistry metrics) {
         return Stream.of(
                         new QueryEndpoints(services.queries(), services.writes(), services.view()).listEndpoints(),
-                        new WriteEndpoints(services.writes(), services.tagOperations(), services.importer())
+                        new WriteEndpoints(
+                                        services.view(),
+                                        services.writes(),
+                                        services.tagOperations(),
+                                        services.importer())
                                 .listEndpoints(),
-                        new ClusterEndpoints(services.admin()).listEndpoints(),
+                        new ClusterEndpoints(services.view(), services.admin()).listEndpoints(),
                         new TokenEndpoints(services.tokens()).listEndpoints(),
                         BackupEndpoints.listEndpoints(services.backups()),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),

@@ -17,8 +17,11 @@ import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.MemoryBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
+import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.http.parameter.Updates;
+import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.security.AuditLog;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,6 +42,8 @@ final class HttpWarmUp {
     private static final String COUNT_BODY = "{\"expression\":\"(a AND b) OR NOT c\",\"timeout_ms\":1}";
     private static final String UPDATE_BODY = "{\"updates\":[{\"op\":\"add\",\"tag\":\"a\",\"user_ids\":[1,2]}]}";
 
+    private static final Field<Updates> UPDATES = Fields.createUpdates(() -> IdScheme.INTEGER);
+
     private HttpWarmUp() {}
 
     /** Returns the last responses. */
@@ -48,7 +53,7 @@ final class HttpWarmUp {
                 "/",
                 null,
                 Endpoint.Input.JSON,
-                List.of(Fields.EXPRESSION, Fields.UPDATES, Fields.TIMEOUT_MS),
+                List.of(Fields.EXPRESSION, UPDATES, Fields.TIMEOUT_MS),
                 Endpoint.Execution.INLINE,
                 request -> CompletableFuture.completedFuture(createResult(request.getParameters())));
         MeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -81,8 +86,8 @@ final class HttpWarmUp {
     private static Object createResult(Parameters parameters) {
         String expression = parameters.find(Fields.EXPRESSION);
         return expression == null
-                ? new UpdateResponse(parameters.require(Fields.UPDATES).submittedPairCount())
+                ? new UpdateResponse(parameters.require(UPDATES).submittedPairCount())
                 : new CountResponse(
-                        ExpressionParser.parse(expression).listTags().size(), null);
+                        ExpressionParser.parse(expression).listTags().size(), null, null);
     }
 }

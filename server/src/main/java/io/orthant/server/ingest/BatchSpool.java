@@ -1,15 +1,16 @@
 package io.orthant.server.ingest;
 
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.segment.InputFile;
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Disk.OutputFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A queue of batches that keeps the first few on the heap and the rest in a temporary file. */
@@ -22,7 +23,7 @@ final class BatchSpool implements Closeable {
     private static final UpdateBatch PLACEHOLDER = new UpdateBatch.Builder().build();
 
     /** @param fileBytes the size of the batch's updates in the file; 0 if they are on the heap */
-    private record Entry(ImportBatch batch, int fileBytes) {}
+    private record Entry(ImportBatch batch, int fileBytes, int checksum) {}
 
     private final Disk disk;
     private final String fileName;
@@ -43,29 +44,36 @@ final class BatchSpool implements Closeable {
         byte[] bytes = batch.updates().getBytes();
         byteCount += bytes.length;
         if (byteCount <= MAX_HEAP_BYTES) {
-            entries.add(new Entry(batch, 0));
+            entries.add(new Entry(batch, 0, 0));
             return;
         }
         if (file == null) {
             file = disk.createFile(fileName);
         }
         file.write(ByteBuffer.wrap(bytes));
-        entries.add(new Entry(batch.withUpdates(PLACEHOLDER), bytes.length));
+        entries.add(new Entry(
+                batch.withUpdates(PLACEHOLDER), bytes.length, Checksums.computeCrc32c(ByteBuffer.wrap(bytes))));
     }
 
     /** Passes all batches to {@code sink} in order, which leaves the spool empty. */
     void drainBatches(ImportBatch.Sink sink) throws IOException {
-        MemorySegment content = file == null ? MemorySegment.NULL : disk.mapFile(fileName);
-        close();
-        long offset = 0;
-        for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
-            ImportBatch batch = entry.batch();
-            if (entry.fileBytes() > 0) {
-                byte[] bytes = content.asSlice(offset, entry.fileBytes()).toArray(ValueLayout.JAVA_BYTE);
-                batch = batch.withUpdates(UpdateBatch.wrap(bytes));
-                offset += bytes.length;
+        try (InputFile input = file == null ? null : disk.openFile(fileName)) {
+            close();
+            long offset = 0;
+            for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
+                ImportBatch batch = entry.batch();
+                if (entry.fileBytes() > 0) {
+                    byte[] bytes = new byte[entry.fileBytes()];
+                    Objects.requireNonNull(input).readBytes(offset, bytes, bytes.length);
+                    if (Checksums.computeCrc32c(ByteBuffer.wrap(bytes)) != entry.checksum()) {
+                        throw new IOException(
+                                "the temporary file " + fileName + " is damaged in the batch at offset " + offset);
+                    }
+                    batch = batch.withUpdates(UpdateBatch.wrap(bytes));
+                    offset += bytes.length;
+                }
+                sink.acceptBatch(batch);
             }
-            sink.acceptBatch(batch);
         }
         byteCount = 0;
     }

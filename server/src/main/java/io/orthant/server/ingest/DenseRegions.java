@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the ID intervals in which batches concentrate their bytes, so that a few distant IDs do not widen them. */
 public final class DenseRegions {
-    /** About one range. */
-    private static final int BUCKET_BITS = 20;
+    /** About one range of dense IDs. */
+    private static final int MIN_BUCKET_BITS = 20;
 
-    /** Bounds the memory for hashed IDs, which have no dense region anyway. */
-    private static final int MAX_BUCKET_COUNT = 1 << 15;
+    /** Covers 8 billion dense IDs. Snowflake and hashed IDs fill more, and so widen the buckets. */
+    private static final int MAX_BUCKET_COUNT = 1 << 13;
 
     /** A chunk's entry in a segment file. For sparse tags it outweighs the IDs, and ranges cut without it are too large. */
     private static final int BYTES_PER_CHUNK = Integer.BYTES;
@@ -31,7 +31,7 @@ public final class DenseRegions {
     private static final int MIN_REGION_BYTES = 256 << 10;
 
     /** Nearby buckets form one region; there is no gain in announcing each gap. */
-    private static final long MAX_GAP_IDS = 8L << BUCKET_BITS;
+    private static final long MAX_GAP_BUCKETS = 8;
 
     private static final class Region {
         private long firstId = Long.MAX_VALUE;
@@ -50,6 +50,7 @@ public final class DenseRegions {
     /** The buckets that placement already knows of; more data there changes no bounds. */
     private final Set<Long> announcedKeys = new HashSet<>();
 
+    private int bucketBits = MIN_BUCKET_BITS;
     private long unannouncedBytes;
 
     boolean hasUnannouncedData() {
@@ -65,12 +66,16 @@ public final class DenseRegions {
             }
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
                 long baseId = ids.getBaseId();
-                if (baseId >>> BUCKET_BITS != key) {
-                    key = baseId >>> BUCKET_BITS;
+                if (baseId >>> bucketBits != key) {
+                    while (buckets.size() >= MAX_BUCKET_COUNT) {
+                        widenBuckets();
+                    }
+                    key = baseId >>> bucketBits;
                     bucket = findBucket(key);
                 }
                 if (bucket != null) {
-                    int byteCount = BYTES_PER_CHUNK
+                    // A range stores sparse IDs as dense rows, so their chunks cost nothing.
+                    int byteCount = (bucketBits == MIN_BUCKET_BITS ? BYTES_PER_CHUNK : 0)
                             + Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
                     bucket.include(baseId, baseId + (IdSet.CHUNK_SIZE - 1), byteCount);
                     unannouncedBytes += byteCount;
@@ -79,9 +84,22 @@ public final class DenseRegions {
         }
     }
 
+    private void widenBuckets() {
+        bucketBits++;
+        List<Long> widerKeys = announcedKeys.stream().map(key -> key >>> 1).toList();
+        announcedKeys.clear();
+        announcedKeys.addAll(widerKeys);
+        List<Region> narrowBuckets = List.copyOf(buckets.values());
+        buckets.clear();
+        for (Region narrow : narrowBuckets) {
+            buckets.computeIfAbsent(narrow.firstId >>> bucketBits, _ -> new Region())
+                    .include(narrow.firstId, narrow.lastId, narrow.byteCount);
+        }
+    }
+
     private @Nullable Region findBucket(long key) {
         Region bucket = buckets.get(key);
-        if (bucket == null && !announcedKeys.contains(key) && buckets.size() < MAX_BUCKET_COUNT) {
+        if (bucket == null && !announcedKeys.contains(key)) {
             bucket = new Region();
             buckets.put(key, bucket);
         }
@@ -96,9 +114,10 @@ public final class DenseRegions {
                 continue;
             }
             if (announcedKeys.size() < MAX_BUCKET_COUNT) {
-                announcedKeys.add(bucket.firstId >>> BUCKET_BITS);
+                announcedKeys.add(bucket.firstId >>> bucketBits);
             }
-            if (regions.isEmpty() || bucket.firstId - regions.getLast().lastId > MAX_GAP_IDS) {
+            if (regions.isEmpty()
+                    || (bucket.firstId - regions.getLast().lastId - 1) >>> bucketBits >= MAX_GAP_BUCKETS) {
                 regions.add(bucket);
             } else {
                 regions.getLast().include(bucket.firstId, bucket.lastId, bucket.byteCount);

@@ -14,12 +14,15 @@ record ImportBatch(UpdateBatch updates, long submittedCount, boolean hasAdds, bo
     private static final long NANOS_PER_BYTE = 8;
     private static final long NANOS_PER_CONTAINER = 600;
 
+    /** Each sparse ID is a container in a batch, but not in a replica's rows. */
+    private static final long MAX_CONTAINER_NANOS_PER_ID = 100;
+
     /** Returns an estimate of the CPU time that the batch takes on one replica of each of its ranges. */
     long estimateCostNanos() {
         long costNanos = updates.getBytes().length * NANOS_PER_BYTE;
         for (UpdateBatch.Cursor update = updates.openCursor(); update.next(); ) {
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                costNanos += NANOS_PER_CONTAINER;
+                costNanos += Math.min(NANOS_PER_CONTAINER, ids.getCardinality() * MAX_CONTAINER_NANOS_PER_ID);
             }
         }
         return costNanos;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportOptions(
         ImportFormat format,
+        IdScheme idScheme,
         @Nullable String tag,
         boolean replaces,
         boolean allowsEmpty,

@@ -84,7 +84,7 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
         spool.close();
     }
 
-    private static OrthantException createDiskError(IOException cause) {
+    static OrthantException createDiskError(IOException cause) {
         return new OrthantException(
                 ErrorCode.INTERNAL, "the node cannot stage the import on its disk: " + cause.getMessage(), cause);
     }

@@ -17,31 +17,19 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** Streams bulk input into the cluster in bounded memory. Any thread that may block can call it. */
 public final class Importer {
-    /** The peak heap use of one import: its reader, the start of its spool, and its batches in flight with their parts. */
-    private static final long BYTES_PER_IMPORT = 32 << 20;
-
-    /** Imports together get a quarter of the heap. */
-    private static final int HEAP_DIVISOR = 4;
-
-    /** A waiting import holds only its connection. */
-    private static final int MAX_WAITING_COUNT = 256;
-
     private final Environment environment;
     private final WriteCoordinator writes;
     private final BulkPacer pacer;
     private final ClusterAdmin admin;
-    private final Semaphore permits;
+    private final ImportAdmission admission;
     private final TagReplacer.Context replaceContext;
     private final AtomicLong nextImportId = new AtomicLong();
 
@@ -57,7 +45,7 @@ public final class Importer {
         this.writes = writes;
         this.admin = admin;
         replaceContext = new TagReplacer.Context(writes, tagOperations, admin, environment.heapBytes());
-        permits = new Semaphore(Math.clamp(environment.heapBytes() / HEAP_DIVISOR / BYTES_PER_IMPORT, 1, 32), true);
+        admission = new ImportAdmission(environment);
         try {
             for (String name : environment.disk().listFiles(BatchSpool.FILE_PREFIX)) {
                 environment.disk().deleteFile(name);
@@ -75,7 +63,16 @@ public final class Importer {
     public ImportResponse importStream(InputStream body, ImportOptions options) {
         String tag = getValidTag(options);
         BatchSender sender = new BatchSender(writes, pacer, environment.loop(), options);
-        acquirePermit(options.write().timeout());
+        try (ImportAdmission.Upload upload = admission.createUpload(nextImportId.getAndIncrement())) {
+            return runImport(upload.awaitAdmission(body, options.write().timeout()), options, tag, sender);
+        } catch (IOException e) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, describeInputError(e) + "; " + sender.describeProgress(), e);
+        }
+    }
+
+    private ImportResponse runImport(InputStream body, ImportOptions options, @Nullable String tag, BatchSender sender)
+            throws IOException {
         try {
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
@@ -91,15 +88,10 @@ public final class Importer {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, replacer);
                 return new ImportResponse(replacer.finishReplacement(), ignoredColumns);
             }
-        } catch (IOException e) {
-            throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST, describeInputError(e) + "; " + sender.describeProgress(), e);
         } catch (OrthantException e) {
             throw e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT
                     ? translateWriteError(e, sender)
                     : new OrthantException(e.getCode(), e.getDetail() + "; " + sender.describeProgress(), e);
-        } finally {
-            permits.release();
         }
     }
 
@@ -107,9 +99,15 @@ public final class Importer {
     private List<String> readBody(ImportBody body, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
             throws IOException {
         ImportFormat format = options.format();
+        // A bundle of string IDs can expand a hundredfold, so its expanded size decides how much is held back.
+        AtomicLong expandedBytes = new AtomicLong();
         try (InputStream content = body.openContent();
                 ImportStage stage = new ImportStage(
-                        environment.disk(), nextImportId.getAndIncrement(), admin, body::getByteCount, sink)) {
+                        environment.disk(),
+                        nextImportId.getAndIncrement(),
+                        admin,
+                        () -> Math.max(body.getByteCount(), expandedBytes.get()),
+                        sink)) {
             List<String> ignoredColumns = List.of();
             switch (format) {
                 case CSV, IDS ->
@@ -117,14 +115,22 @@ public final class Importer {
                                     content,
                                     tag,
                                     format == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT,
+                                    options.idScheme(),
                                     task -> environment.workers().execute(Workers.Priority.BULK, task),
                                     TableImportReader.BLOCK_BYTES,
                                     stage)
                             .readRows();
                 case ROARING32, ROARING64 ->
-                    new RoaringImportReader(content, stage)
+                    new RoaringImportReader(content, options.idScheme(), stage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
-                case BUNDLE -> new RoaringImportReader(content, stage).readBundle();
+                case BUNDLE ->
+                    new RoaringImportReader(content, options.idScheme(), batch -> {
+                                if (options.idScheme().hasStrings()) {
+                                    expandedBytes.addAndGet(batch.updates().getBytes().length);
+                                }
+                                stage.acceptBatch(batch);
+                            })
+                            .readBundle();
             }
             if (options.replaces() && !options.allowsEmpty() && !stage.hasAdds()) {
                 throw new InvalidImportException("the input is empty or adds no user, as after a failed export;"
@@ -158,20 +164,6 @@ public final class Importer {
             problem = "format=" + format.getWireName() + " needs the parameter tag";
         }
         throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
-    }
-
-    private void acquirePermit(Duration timeout) {
-        try {
-            if (permits.getQueueLength() < MAX_WAITING_COUNT
-                    && permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                return;
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        throw new OrthantException(
-                ErrorCode.OVERLOADED,
-                "node " + environment.nodeId() + " is at its limit of concurrent imports; nothing was imported");
     }
 
     private static String describeInputError(IOException error) {

@@ -1,11 +1,16 @@
 package io.orthant.server.ingest;
 
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -27,6 +32,11 @@ final class PairCollector {
     /** The ID of a removal is stored as its complement, which is negative. */
     private long[] signedIds = new long[tagNumbers.length];
 
+    /** The string IDs of the rows, which then hold indexes into this list. */
+    private final List<StringId> strings = new ArrayList<>();
+
+    private final Map<StringId, Integer> indexesByString = new HashMap<>();
+
     private int rowCount;
     private int removalCount;
 
@@ -37,6 +47,14 @@ final class PairCollector {
      */
     int internTag(char[] buffer, int start, int end) {
         return tags.internTag(buffer, start, end);
+    }
+
+    /** Returns the {@code userId} that stands for a string ID in the next call of {@link #addRow}. */
+    long internUser(StringId userId) {
+        return indexesByString.computeIfAbsent(userId, _ -> {
+            strings.add(userId);
+            return strings.size() - 1;
+        });
     }
 
     void addRow(Kind kind, int tagNumber, long userId) {
@@ -70,7 +88,7 @@ final class PairCollector {
                         ? selectAdditions(groupedIds, start, ends[tagNumber])
                         : selectRemovals(groupedIds, start, ends[tagNumber]);
                 if (count > 0) {
-                    updates.append(kind, tags.getUtf8Name(tagNumber), signedIds, count);
+                    appendUpdate(kind, tags.getUtf8Name(tagNumber), count);
                 }
             }
         }
@@ -78,6 +96,19 @@ final class PairCollector {
         rowCount = 0;
         removalCount = 0;
         tags = new TagTable();
+        strings.clear();
+        indexesByString.clear();
+    }
+
+    private void appendUpdate(Kind kind, byte[] utf8Tag, int idCount) {
+        if (strings.isEmpty()) {
+            updates.append(kind, utf8Tag, signedIds, idCount);
+        } else {
+            List<StringId> userIds = Arrays.stream(signedIds, 0, idCount)
+                    .mapToObj(index -> strings.get((int) index))
+                    .toList();
+            updates.append(kind, new String(utf8Tag, StandardCharsets.UTF_8), IdSet.ofStrings(userIds));
+        }
     }
 
     /** Fills {@code groupedIds} by a stable counting sort, and returns where each tag's rows end in it. */

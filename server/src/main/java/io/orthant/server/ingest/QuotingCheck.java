@@ -1,5 +1,6 @@
 package io.orthant.server.ingest;
 
+import io.orthant.client.api.IdType;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,9 @@ final class QuotingCheck {
             boolean isTooShort = fieldCount <= lastUsedColumn && index + 1 < lines.size();
             boolean hasInvalidUserId = userIdIndex >= 0
                     && userIdIndex < values.length
-                    && !USER_ID.matcher(values[userIdIndex]).matches();
+                    && (layout.idType() == IdType.STRING
+                            ? values[userIdIndex].isBlank()
+                            : !USER_ID.matcher(values[userIdIndex]).matches());
             if (isTooShort
                     || hasInvalidUserId
                     || fieldCount > layout.columnNames().size()) {

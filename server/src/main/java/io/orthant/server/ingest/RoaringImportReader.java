@@ -7,16 +7,21 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.InvalidRoaringException;
 import io.orthant.bitmap.ids.RoaringLayout;
 import io.orthant.bitmap.ids.RoaringReader;
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.client.BundleWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one Roaring bitmap, or a bundle of named ones, into batches. */
+/** Reads one Roaring bitmap, or a bundle of named ones, into batches. For string IDs, a bundle's bitmaps index its ID tables. */
 final class RoaringImportReader {
     /** A batch usually goes to one range, whose other updates wait 2 to 15 ms behind it. */
     private static final int BATCH_BYTES = 384 << 10;
@@ -31,9 +36,12 @@ final class RoaringImportReader {
     private final RoaringReader reader;
     private final IdSet.Builder ids = new IdSet.Builder();
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
+    private final IdScheme scheme;
+    private @Nullable List<StringId> idTable;
     private long entryNumber;
 
-    RoaringImportReader(InputStream input, ImportBatch.Sink sink) {
+    RoaringImportReader(InputStream input, IdScheme scheme, ImportBatch.Sink sink) {
+        this.scheme = scheme;
         this.input = input;
         this.sink = sink;
         reader = new RoaringReader(input);
@@ -54,6 +62,10 @@ final class RoaringImportReader {
             if (nameLength == 0) {
                 break;
             }
+            if (nameLength == BundleWriter.ID_TABLE_MARKER) {
+                readIdTable();
+                continue;
+            }
             String tag = decodeTag(readBytes(nameLength));
             long declaredBytes = Integer.toUnsignedLong(readBytes(Integer.BYTES).getInt());
             try {
@@ -69,6 +81,60 @@ final class RoaringImportReader {
         finishInput("the end marker of the bundle");
     }
 
+    private void readIdTable() throws IOException {
+        if (!scheme.hasStrings()) {
+            throw createEntryError("an ID table needs a cluster of string IDs, and this one has integer IDs");
+        }
+        long idCount = Integer.toUnsignedLong(readBytes(Integer.BYTES).getInt());
+        if (idCount > BundleWriter.MAX_TABLE_ID_COUNT) {
+            throw createEntryError("the ID table has " + idCount + " IDs; write several tables of up to "
+                    + BundleWriter.MAX_TABLE_ID_COUNT);
+        }
+        List<StringId> table = new ArrayList<>();
+        idTable = table;
+        while (table.size() < idCount) {
+            byte[] utf8 = readArray(readBytes(Character.BYTES).getChar());
+            try {
+                table.add(StringId.parse(utf8, scheme.hash()));
+            } catch (IllegalArgumentException e) {
+                throw createEntryError("index " + table.size() + " of the ID table: " + e.getMessage());
+            }
+        }
+    }
+
+    /** Reads a bitmap of indexes, and returns their IDs in ascending order. */
+    private List<StringId> readMembers(String tag) throws IOException {
+        List<StringId> table = idTable;
+        if (table == null) {
+            throw new InvalidImportException(
+                    "a Roaring bitmap holds integers, and this cluster has string IDs; import CSV, a list of IDs, or a bundle with an ID table");
+        }
+        List<StringId> members = new ArrayList<>();
+        boolean hasMore;
+        do {
+            hasMore = reader.readChunk(ids);
+            for (long index : ids.build().toArray()) {
+                if (index >= table.size()) {
+                    throw createEntryError("tag " + TagNames.describe(tag) + " has the index " + index
+                            + ", but the ID table has " + table.size() + " IDs");
+                }
+                members.add(table.get((int) index));
+            }
+        } while (hasMore);
+        members.sort(null);
+        return members;
+    }
+
+    private void flushIfFull(String tag) {
+        if (updates.getByteCount() + ids.getByteCount() >= BATCH_BYTES
+                || updates.getPairCount() + ids.getCardinality() >= MAX_BATCH_PAIR_COUNT) {
+            if (ids.getCardinality() > 0) {
+                updates.append(Kind.ADD, tag, ids.build());
+            }
+            flushBatch();
+        }
+    }
+
     private RoaringLayout peek64BitLayout(long maxBytes) throws IOException {
         input.mark(RoaringLayout.HEADER_BYTES);
         byte[] header = input.readNBytes((int) Math.min(maxBytes, RoaringLayout.HEADER_BYTES));
@@ -80,18 +146,18 @@ final class RoaringImportReader {
 
     private void readChunks(String tag, RoaringLayout layout) throws IOException {
         reader.beginBitmap(layout);
-        boolean hasMore;
-        do {
-            hasMore = reader.readChunk(ids);
-            boolean isFull = updates.getByteCount() + ids.getByteCount() >= BATCH_BYTES
-                    || updates.getPairCount() + ids.getCardinality() >= MAX_BATCH_PAIR_COUNT;
-            if (isFull || !hasMore) {
-                updates.append(Kind.ADD, tag, ids.build());
+        if (scheme.hasStrings()) {
+            for (StringId member : readMembers(tag)) {
+                ids.add(member);
+                flushIfFull(tag);
             }
-            if (isFull) {
-                flushBatch();
+        } else {
+            while (reader.readChunk(ids)) {
+                flushIfFull(tag);
             }
-        } while (hasMore);
+        }
+        updates.append(Kind.ADD, tag, ids.build());
+        flushIfFull(tag);
     }
 
     private void finishInput(String lastElement) throws IOException {
@@ -120,11 +186,15 @@ final class RoaringImportReader {
     }
 
     private ByteBuffer readBytes(int length) throws IOException {
+        return ByteBuffer.wrap(readArray(length)).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private byte[] readArray(int length) throws IOException {
         byte[] bytes = input.readNBytes(length);
         if (bytes.length < length) {
             throw createEntryError("the input ends before the end marker");
         }
-        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        return bytes;
     }
 
     private InvalidImportException createEntryError(String cause) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -61,7 +62,14 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private static final Pattern NULL_MARKER =
             Pattern.compile("\\\\{1,2}N|NULL|null|NaN|<NA>|#N/A|#REF!|#VALUE!|#NAME\\?");
 
+    /** As a spreadsheet rounds a long number. Hexadecimal IDs such as 12e45 do not match. */
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]+");
+
+    private static final String LOST_DIGITS = "is in scientific notation, so a spreadsheet has probably dropped digits;"
+            + " export the IDs again from their source, with the column formatted as text";
+
     private final TableLayout layout;
+    private final IdScheme scheme;
     private final TableUsage usage;
     private final List<IgnoredColumn> columnKinds;
     private final long[] removalCounts;
@@ -73,6 +81,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final BitSet removalColumns = new BitSet();
     private long userId;
     private String userIdText = "";
+    private boolean isUserIdQuoted;
     private int tagNumber;
     private String op = "";
     private @Nullable String rowError;
@@ -81,7 +90,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private boolean hasOpenQuote;
 
     /** @param tagParameter the tag of all rows, or null if a column names it */
-    TableBlockParser(TableLayout layout, @Nullable String tagParameter, TableUsage usage) {
+    TableBlockParser(TableLayout layout, @Nullable String tagParameter, TableUsage usage, IdScheme scheme) {
+        this.scheme = scheme;
         this.layout = layout;
         this.usage = usage;
         columnKinds =
@@ -174,7 +184,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
         isBlank = false;
         if (column == layout.userIdColumn()) {
-            userId = parseDigits(buffer, start, end);
+            userId = scheme.hasStrings() ? -1 : parseDigits(buffer, start, end);
+            isUserIdQuoted = isQuoted;
             userIdText = userId < 0 ? new String(buffer, start, end - start) : "";
         } else if (column == layout.tagColumn()) {
             readTag(buffer, start, end, isQuoted);
@@ -283,6 +294,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             throw new InvalidImportException("user_id is empty");
         }
 
+        if (scheme.hasStrings()) {
+            return collector.internUser(parseStringId());
+        }
         if (EXACT_DECIMAL.matcher(userIdText).matches()) {
             return Long.parseLong(userIdText, 0, userIdText.length() - ".0".length(), 10);
         }
@@ -296,8 +310,26 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
             cause = NOT_UTF8;
         } else if (SCIENTIFIC.matcher(userIdText).matches()) {
-            cause = "is in scientific notation, so a spreadsheet has probably dropped digits;"
-                    + " export the IDs again from their source, with the column formatted as text";
+            cause = LOST_DIGITS;
+        }
+        throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
+    }
+
+    private StringId parseStringId() throws InvalidImportException {
+        String cause;
+        if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            cause = NOT_UTF8;
+        } else if (!isUserIdQuoted && NULL_MARKER.matcher(userIdText).matches()) {
+            cause =
+                    "stands for a missing value; delete the row or, if that is the ID, quote it under the header user_id";
+        } else if (!isUserIdQuoted && ROUNDED_NUMBER.matcher(userIdText).matches()) {
+            cause = LOST_DIGITS;
+        } else {
+            try {
+                return StringId.parse(userIdText, scheme.hash());
+            } catch (IllegalArgumentException e) {
+                cause = "is invalid: " + e.getMessage();
+            }
         }
         throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
     }

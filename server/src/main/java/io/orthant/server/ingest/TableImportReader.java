@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.api.IdType;
 import io.orthant.server.ingest.TableBlockParser.Outcome;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -12,12 +14,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,7 @@ public final class TableImportReader {
 
     private final @Nullable String tagParameter;
     private final TableUsage usage;
+    private final IdScheme scheme;
     private final Executor executor;
     private final int blockBytes;
     private final ImportBatch.Sink sink;
@@ -72,17 +76,19 @@ public final class TableImportReader {
             InputStream input,
             @Nullable String tagParameter,
             TableUsage usage,
+            IdScheme scheme,
             Executor executor,
             int blockBytes,
             ImportBatch.Sink sink)
             throws IOException {
         this.tagParameter = tagParameter;
         this.usage = usage;
+        this.scheme = scheme;
         this.executor = executor;
         this.blockBytes = blockBytes;
         this.sink = sink;
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
-        layout = findLayout(sample, tagParameter != null, usage);
+        layout = findLayout(sample, tagParameter != null, usage, scheme.type());
         removalCounts = new long[layout.columnNames().size()];
         // The sample may end between the header's carriage return and line feed.
         rows = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
@@ -127,7 +133,7 @@ public final class TableImportReader {
     }
 
     private TableBlockParser.Result parseBlock(byte[] bytes, int length, boolean isEscaped) {
-        return new TableBlockParser(layout, tagParameter, usage)
+        return new TableBlockParser(layout, tagParameter, usage, scheme)
                 .parseBlock(isEscaped ? doubleEscapedQuotes(bytes, length) : bytes, length);
     }
 
@@ -215,13 +221,16 @@ public final class TableImportReader {
 
     /** Reads the start of a table, and returns whether it is valid and has no op column, so that it only adds. */
     public static boolean isAddOnly(InputStream input, boolean hasTagParameter) throws IOException {
-        try {
-            return findLayout(input.readNBytes(SAMPLE_BYTES), hasTagParameter, TableUsage.ID_IMPORT)
-                            .opColumn()
-                    == TableLayout.ABSENT;
-        } catch (InvalidImportException e) {
-            return false;
+        byte[] sample = input.readNBytes(SAMPLE_BYTES);
+        List<TableLayout> layouts = new ArrayList<>();
+        for (IdType idType : IdType.values()) {
+            try {
+                layouts.add(findLayout(sample, hasTagParameter, TableUsage.ID_IMPORT, idType));
+            } catch (InvalidImportException _) {
+                // A cluster of this ID type refuses the table.
+            }
         }
+        return !layouts.isEmpty() && layouts.stream().allMatch(layout -> layout.opColumn() == TableLayout.ABSENT);
     }
 
     /** Returns whether a column with this name and value would mark a row as a removal. */
@@ -234,13 +243,12 @@ public final class TableImportReader {
      * Reads the users to delete from a list with one ID per line, or a table without tag and op columns. Repeated IDs may be
      * passed only once. Returns the names of the ignored columns.
      */
-    public static List<String> readUserIds(InputStream input, LongConsumer userIds) throws IOException {
-        TableImportReader reader =
-                new TableImportReader(input, "unused", TableUsage.USER_DELETION, Runnable::run, BLOCK_BYTES, batch -> {
+    public static List<String> readUserIds(InputStream input, IdScheme scheme, Consumer<IdSet> userIds)
+            throws IOException {
+        TableImportReader reader = new TableImportReader(
+                input, "unused", TableUsage.USER_DELETION, scheme, Runnable::run, BLOCK_BYTES, batch -> {
                     for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
-                        for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                            ids.forEachId(userIds);
-                        }
+                        userIds.accept(IdSets.collect(update.getIds()));
                     }
                 });
         // A single line with commas could also be one row of a table, whose other values are not user IDs.
@@ -261,10 +269,10 @@ public final class TableImportReader {
         return ignoredColumns;
     }
 
-    private static TableLayout findLayout(byte[] sample, boolean hasTagParameter, TableUsage usage)
+    private static TableLayout findLayout(byte[] sample, boolean hasTagParameter, TableUsage usage, IdType idType)
             throws InvalidImportException {
         String text = new String(sample, UTF_8).replaceFirst("^" + TableBlockParser.BYTE_ORDER_MARK + "+", "");
-        TableLayout layout = TableLayout.findLayout(text, hasTagParameter, usage);
+        TableLayout layout = TableLayout.findLayout(text, hasTagParameter, usage, idType);
         // The space forms a line of its own only after a line end.
         if (sample.length == SAMPLE_BYTES && (text + " ").lines().count() == layout.headerLineCount()) {
             throw new InvalidImportException(

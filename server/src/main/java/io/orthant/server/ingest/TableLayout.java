@@ -3,6 +3,7 @@ package io.orthant.server.ingest;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.api.IdType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +27,8 @@ record TableLayout(
         int userIdColumn,
         int tagColumn,
         int opColumn,
-        boolean isSingleLine) {
+        boolean isSingleLine,
+        IdType idType) {
     static final int ABSENT = -1;
 
     /** Reports have a few lines of title; a header further down is more likely a mistake. */
@@ -34,6 +36,9 @@ record TableLayout(
 
     /** No field that matters comes close, and an unclosed quote must not buffer the whole input. */
     private static final int MAX_FIELD_CHARS = 1 << 20;
+
+    /** A Unicode noncharacter, because FastCSV cannot turn quoting off. */
+    private static final char NO_QUOTE = '\uFFFE';
 
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
@@ -45,7 +50,7 @@ record TableLayout(
      *
      * @param hasTagParameter whether the request names the tag, which makes the header optional
      */
-    static TableLayout findLayout(String sample, boolean hasTagParameter, TableUsage usage)
+    static TableLayout findLayout(String sample, boolean hasTagParameter, TableUsage usage, IdType idType)
             throws InvalidImportException {
         List<String> lines = sample.lines().limit(MAX_HEADER_LINE).toList();
         for (int index = 0; index < lines.size(); index++) {
@@ -58,15 +63,21 @@ record TableLayout(
                                 + " Roaring64Bitmap into a Roaring64NavigableMap, and serialize that");
             }
             // Rows are never skipped as if they were a title.
-            if (STARTS_WITH_NUMBER.matcher(line).find()) {
+            if (idType == IdType.INTEGER && STARTS_WITH_NUMBER.matcher(line).find()) {
                 break;
             }
             for (char separator : SEPARATORS) {
-                TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter);
-                if (layout != null) {
+                TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter, idType);
+                if (layout != null
+                        && (idType == IdType.INTEGER || StringLayoutCheck.isHeader(layout, lines.subList(0, index)))) {
                     return layout;
                 }
             }
+        }
+        if (hasTagParameter && idType == IdType.STRING) {
+            StringLayoutCheck.checkPlainList(lines);
+            char separator = usage == TableUsage.CSV_IMPORT ? ',' : '\t';
+            return new TableLayout(separator, 0, List.of("user_id"), false, 0, ABSENT, ABSENT, false, idType);
         }
         if (hasTagParameter) {
             if (usage == TableUsage.CSV_IMPORT && GROUPED_DIGITS.matcher(sample).matches()) {
@@ -78,7 +89,7 @@ record TableLayout(
             }
             boolean isSingleLine =
                     sample.contains(",") && sample.stripTrailing().lines().count() == 1;
-            return new TableLayout(',', 0, List.of("user_id"), false, 0, ABSENT, ABSENT, isSingleLine);
+            return new TableLayout(',', 0, List.of("user_id"), false, 0, ABSENT, ABSENT, isSingleLine, idType);
         }
         throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
                 + lines.stream()
@@ -112,7 +123,9 @@ record TableLayout(
     }
 
     CsvReader.CsvReaderBuilder createReaderBuilder() {
-        return createReaderBuilder(separator);
+        // A plain list of string IDs, such as a text export, has no quoting, and no ID contains a tab.
+        boolean isVerbatim = headerLineCount == 0 && separator == '\t';
+        return createReaderBuilder(separator).quoteCharacter(isVerbatim ? NO_QUOTE : '"');
     }
 
     private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator) {
@@ -125,7 +138,8 @@ record TableLayout(
     }
 
     private static @Nullable TableLayout parseHeader(
-            String line, char separator, int lineNumber, boolean hasTagParameter) throws InvalidImportException {
+            String line, char separator, int lineNumber, boolean hasTagParameter, IdType idType)
+            throws InvalidImportException {
         List<String> fields;
         try {
             fields = createReaderBuilder(separator).ofSingleCsvRecord(line).getFields();
@@ -158,7 +172,7 @@ record TableLayout(
                 fields.stream().limit(names.size()).map(String::strip).toList();
         boolean hasQuotedHeader = line.contains('"' + fields.get(userIdColumn) + '"');
         return new TableLayout(
-                separator, lineNumber, columnNames, hasQuotedHeader, userIdColumn, tagColumn, opColumn, false);
+                separator, lineNumber, columnNames, hasQuotedHeader, userIdColumn, tagColumn, opColumn, false, idType);
     }
 
     private static int findColumn(List<String> names, int lineNumber, String... spellings)

@@ -35,7 +35,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     /** The bound of the range that ascending input has reached; 0 for other input, which may all go to one range. */
     private long rangeFirstId;
 
-    /** The bytes of the members from {@code rangeFirstId} on, plus the heap that their chunks take on a replica. */
+    /** The bytes of the members from {@code rangeFirstId} on. */
     private long rangeWeight;
 
     /** @param isAscending whether IDs arrive in order */
@@ -54,9 +54,12 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         long lastBaseId = rangeFirstId;
         for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                batchWeight += WriteCoordinator.HEAP_BYTES_PER_CHUNK;
                 lastBaseId = ids.getBaseId();
             }
+        }
+        if (!batch.updates().hasOnlyIds(false)) {
+            // The switch copies rows, not the strings.
+            batchWeight = batch.updates().getPairCount() * Character.BYTES;
         }
         rangeWeight += batchWeight;
         if (isAscending) {

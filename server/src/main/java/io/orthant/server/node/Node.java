@@ -1,6 +1,5 @@
 package io.orthant.server.node;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -12,6 +11,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.server.backup.BackupCoordinator;
 import io.orthant.server.http.HttpOptions;
 import io.orthant.server.http.HttpServer;
@@ -21,6 +21,7 @@ import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.runtime.DirectoryDisk;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.NettyEventLoop;
+import io.orthant.server.runtime.ResidentBudget;
 import io.orthant.server.runtime.SharedMemoryFile;
 import io.orthant.server.runtime.WorkerPools;
 import io.orthant.server.runtime.Workers.Priority;
@@ -28,7 +29,6 @@ import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.transport.NettyTransport;
 import io.orthant.server.transport.TransportOptions;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -51,11 +51,11 @@ public final class Node implements AutoCloseable {
     /** {@code EX_SOFTWARE} of sysexits.h. */
     private static final int FATAL_EXIT_CODE = 70;
 
-    /** Also the shortest time between two requested garbage collections. */
-    private static final long DELETED_FILE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     /** Direct memory is limited to the size of the heap, and received frames and HTTP need some too. */
     private static final int HEAP_BYTES_PER_QUEUED_BYTE = 4;
+
+    /** A transfer takes one or two ticks. It never ends if the other voters are down or stop too. */
+    private static final long TRANSFER_TIMEOUT_MILLIS = 500;
 
     /** Closed in reverse order of opening. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -111,6 +111,8 @@ public final class Node implements AutoCloseable {
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
         PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        // It is not closed with the node, since a backup thread may still be reading; the process ends anyway.
+        NativeHeap nativeHeap = new NativeHeap(0);
         WorkerPools workers =
                 addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
         workers.execute(Priority.BACKGROUND, Evaluator::warmUp);
@@ -124,7 +126,9 @@ public final class Node implements AutoCloseable {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 metrics,
                 Runtime.getRuntime().maxMemory(),
+                nativeHeap,
                 this::haltProcess);
+        ResidentBudget.startUpdates(environment);
         NettyTransport transport = new NettyTransport(
                 loop,
                 new TransportOptions(
@@ -165,9 +169,6 @@ public final class Node implements AutoCloseable {
         loop.execute(() -> {
             core.start();
             backups.start();
-            loop.repeat(
-                    DELETED_FILE_CHECK_NANOS,
-                    () -> workers.execute(Priority.BACKGROUND, () -> releaseDeletedFiles(disk)));
         });
         addResource(HttpServer.start(
                 new HttpOptions(
@@ -186,7 +187,8 @@ public final class Node implements AutoCloseable {
                         core.getTagOperations(),
                         importer,
                         backups)));
-        registerProcessMetrics(metrics, disk, options.dataDirectory());
+        registerProcessMetrics(metrics, options.dataDirectory());
+        addResource(() -> transferLeaderships(loop, core));
         LOG.info(
                 "Node {} listens for clients at {} and for nodes at {}",
                 options.nodeId(),
@@ -194,7 +196,18 @@ public final class Node implements AutoCloseable {
                 addresses.nodeAddress());
     }
 
-    private void registerProcessMetrics(MeterRegistry metrics, DirectoryDisk disk, Path dataDirectory) {
+    /** Otherwise the writes to this node's ranges would wait for an election. */
+    private static void transferLeaderships(NettyEventLoop loop, NodeCore core) throws InterruptedException {
+        CountDownLatch transferred = new CountDownLatch(1);
+        loop.execute(() -> core.transferLeaderships(transferred::countDown));
+        if (transferred.await(TRANSFER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+            LOG.info("Stopping after the transfer of all leaderships");
+        } else {
+            LOG.info("Stopping with leaderships that no voter took within {} ms", TRANSFER_TIMEOUT_MILLIS);
+        }
+    }
+
+    private void registerProcessMetrics(MeterRegistry metrics, Path dataDirectory) {
         Stream.of(
                         addResource(new JvmGcMetrics()),
                         new JvmMemoryMetrics(),
@@ -204,20 +217,6 @@ public final class Node implements AutoCloseable {
                         new FileDescriptorMetrics(),
                         new DiskSpaceMetrics(dataDirectory.toFile()))
                 .forEach(binder -> binder.bindTo(metrics));
-        Gauge.builder("orthant.tag.cache.bytes", Evaluator::getSharedCacheBytes)
-                .description("Native memory of the merged copies of frequently read tags")
-                .register(metrics);
-        Gauge.builder("orthant.disk.deleted.mapped.bytes", disk, DirectoryDisk::getDeletedMappedBytes)
-                .description("Deleted files that occupy the disk until a garbage collection unmaps them")
-                .register(metrics);
-    }
-
-    private static void releaseDeletedFiles(DirectoryDisk disk) {
-        try {
-            disk.releaseDeletedFiles();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the free space of the data directory", e);
-        }
     }
 
     private <T extends AutoCloseable> T addResource(T resource) {

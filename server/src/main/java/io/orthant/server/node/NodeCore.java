@@ -69,6 +69,11 @@ public final class NodeCore {
         tagOperations.start();
     }
 
+    /** Prepares a stop, and runs {@code callback} once other nodes lead. Only the event loop may call it. */
+    public void transferLeaderships(Runnable callback) {
+        replicas.transferLeaderships(callback);
+    }
+
     public LocalReplicas getReplicas() {
         return replicas;
     }

@@ -3,6 +3,7 @@ package io.orthant.server.placement;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.server.placement.PlacementMessages.AdminReply;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.policy.ImportGrid;
@@ -67,12 +68,13 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> initialize(int expectedNodeCount, Duration timeout) {
+    public CompletableFuture<Void> initialize(int expectedNodeCount, IdType idType, Duration timeout) {
         return runOnLoop(() -> {
             requireValid(expectedNodeCount >= 1, "node_count must be at least 1, but is " + expectedNodeCount);
             return membership
                     .foundCluster(timeout)
-                    .thenCompose(ignored -> sendCommand(new AdminCommand.FinishFounding(expectedNodeCount), timeout))
+                    .thenCompose(
+                            ignored -> sendCommand(new AdminCommand.FinishFounding(expectedNodeCount, idType), timeout))
                     .thenRun(onFounded);
         });
     }

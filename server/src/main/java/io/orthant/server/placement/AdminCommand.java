@@ -1,11 +1,12 @@
 package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import org.jspecify.annotations.Nullable;
 
 /** An operation of {@link ClusterAdmin} that the controller carries out. */
 public sealed interface AdminCommand {
-    record FinishFounding(int expectedNodeCount) implements AdminCommand {}
+    record FinishFounding(int expectedNodeCount, IdType idType) implements AdminCommand {}
 
     record Split(long atId) implements AdminCommand {}
 

@@ -1,6 +1,7 @@
 package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,12 @@ public interface ClusterAdmin {
      * {@code min(3, expectedNodeCount)} voters. Fails with {@code conflict} if this node or a seed already belongs to a
      * cluster whose founding has finished, and with {@code timeout} if a seed does not answer.
      */
-    CompletableFuture<Void> initialize(int expectedNodeCount, Duration timeout);
+    CompletableFuture<Void> initialize(int expectedNodeCount, IdType idType, Duration timeout);
+
+    /** Founds a cluster of integer IDs. */
+    default CompletableFuture<Void> initialize(int expectedNodeCount, Duration timeout) {
+        return initialize(expectedNodeCount, IdType.INTEGER, timeout);
+    }
 
     /** Returns the data ranges in ascending order, as their replicas report them now. Needs no controller. */
     CompletableFuture<List<RangeInfo>> listRanges();

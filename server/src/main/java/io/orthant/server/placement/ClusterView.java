@@ -1,6 +1,7 @@
 package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import io.orthant.server.replica.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ public interface ClusterView {
      * requests until then, so that no write is acknowledged on the founder's single copy. Any thread may call it.
      */
     boolean isReady();
+
+    /** Throws {@code range_unavailable} until this node knows of the founding. Any thread may call it. */
+    IdType getIdType();
 
     /**
      * Returns routes in ascending order, without gaps or overlaps, that together cover {@code interval}. The first and

@@ -3,6 +3,8 @@ package io.orthant.server.placement;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.raft.Configuration;
 import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.placement.PlacementMessages.MoveDirective;
@@ -106,14 +108,16 @@ final class DirectiveExecutor {
             return;
         }
         ReadView view = replica.getView();
+        RangeVersion knownUsers = view.data().retainTags(TagSet.EMPTY);
         long[] writtenIds = replica.getRecentWrittenIds();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
             Plan allUsers = Plan.compile(ExpressionParser.parse("ALL"));
             OptionalLong atId = SplitPoints.findSplitId(
                     directive.reason(),
                     view.descriptor().interval(),
-                    interval -> Evaluator.getForCurrentThread().count(allUsers, view.data(), interval),
+                    interval -> Evaluator.getForCurrentThread().count(allUsers, knownUsers, interval),
                     writtenIds);
+            knownUsers.release();
             environment.loop().execute(() -> {
                 splittingRangeIds.remove(directive.rangeId());
                 atId.ifPresent(id -> executeSplit(new SplitDirective(directive.rangeId(), directive.generation(), id)));

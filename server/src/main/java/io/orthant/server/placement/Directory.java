@@ -1,6 +1,7 @@
 package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import io.orthant.server.placement.PlacementMessages.Cursor;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
@@ -36,6 +37,7 @@ final class Directory {
     /** Rises with the changes that a restart cannot do without: members and metadata. */
     private long membershipVersion;
 
+    private volatile @Nullable IdType idType;
     private volatile List<NodeInfo> nodes = List.of();
     private volatile Map<String, String> userMetadata = Map.of();
 
@@ -103,6 +105,12 @@ final class Directory {
     /** Any thread may call it. */
     void addMetadataListener(Runnable listener) {
         metadataListeners.add(listener);
+    }
+
+    /** Returns null until the cluster is founded. Any thread may call it. */
+    @Nullable
+    IdType findIdType() {
+        return idType;
     }
 
     boolean isFounded() {
@@ -200,6 +208,8 @@ final class Directory {
         }
         membershipVersion++;
         publishNodes();
+        String foundedValue = received.values().get(MetadataKeys.FOUNDED);
+        idType = foundedValue == null ? null : MetadataKeys.parseIdType(foundedValue);
         Map<String, String> userValues = new TreeMap<>();
         received.values().forEach((key, value) -> {
             if (key.startsWith(MetadataKeys.USER_PREFIX)) {

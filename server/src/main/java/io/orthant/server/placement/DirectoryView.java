@@ -1,6 +1,10 @@
 package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.server.replica.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,18 @@ final class DirectoryView implements ClusterView {
     @Override
     public boolean isReady() {
         return isReady;
+    }
+
+    @Override
+    public IdType getIdType() {
+        IdType idType = directory.findIdType();
+        if (idType == null) {
+            throw new OrthantException(
+                    ErrorCode.RANGE_UNAVAILABLE,
+                    "this node is not ready: it has not joined a cluster; a new cluster needs init",
+                    List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED)));
+        }
+        return idType;
     }
 
     @Override

@@ -1,10 +1,11 @@
 package io.orthant.server.placement;
 
+import io.orthant.client.api.IdType;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of the system range's string map. It is stored, so a change needs a migration. */
 final class MetadataKeys {
-    /** Present once every range has its first full set of voters. */
+    /** Present once every range has its first full set of voters. Its value gives the ID type, so no node serves without knowing that. */
     static final String FOUNDED = "founded";
 
     /** Precedes the keys of {@link ClusterAdmin#updateMetadata}. */
@@ -13,9 +14,18 @@ final class MetadataKeys {
     /** The value of a node's key during and after a drain. */
     static final String DRAINING = "draining";
 
+    private static final String FOUNDED_WITH_STRING_IDS = "string-ids";
     private static final String REMOVED_PREFIX = "removed:";
 
     private MetadataKeys() {}
+
+    static String getFoundedValue(IdType idType) {
+        return idType == IdType.STRING ? FOUNDED_WITH_STRING_IDS : "true";
+    }
+
+    static IdType parseIdType(String foundedValue) {
+        return foundedValue.equals(FOUNDED_WITH_STRING_IDS) ? IdType.STRING : IdType.INTEGER;
+    }
 
     static String getNodeKey(String nodeId) {
         return "node/" + nodeId;

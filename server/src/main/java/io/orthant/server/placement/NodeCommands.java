@@ -2,6 +2,7 @@ package io.orthant.server.placement;
 
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.policy.ClusterModel;
 import java.util.List;
@@ -18,6 +19,7 @@ final class NodeCommands {
     private final RangeTracker ranges;
     private final MetadataWriter writer;
     private int expectedNodeCount = Integer.MAX_VALUE;
+    private IdType idType = IdType.INTEGER;
 
     NodeCommands(Directory directory, NodeTracker nodes, RangeTracker ranges, MetadataWriter writer) {
         this.directory = directory;
@@ -32,6 +34,13 @@ final class NodeCommands {
     }
 
     boolean finishFounding(AdminCommand.FinishFounding command) {
+        IdType foundedType = directory.findIdType();
+        if (foundedType != null && foundedType != command.idType()) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "another init has founded the cluster with id_type " + foundedType.getWireName());
+        }
+        idType = command.idType();
         expectedNodeCount = command.expectedNodeCount();
         return directory.isFounded();
     }
@@ -49,7 +58,7 @@ final class NodeCommands {
                         && range.assignment == null
                         && range.info.inSyncNodeIds().size() >= voterCount);
         if (isReplicated && routes.size() > 1) {
-            writer.tryPut(MetadataKeys.FOUNDED, "true", () -> {});
+            writer.tryPut(MetadataKeys.FOUNDED, MetadataKeys.getFoundedValue(idType), () -> {});
         }
     }
 

@@ -1,19 +1,26 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.segment.SegmentSource;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.raft.Entry;
 import io.orthant.raft.RaftLog;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed entries to a {@link RangeState} and publishes its versions. Small entries apply on the event loop,
- * which saves two thread hand-offs per write; for others the state is lent to a worker.
+ * which saves two thread hand-offs per write; for others the state is lent to a worker. The loop edits in place, between
+ * counts. A worker copies what it edits, so counts go on with the version before.
  */
 final class Applier {
     /** About 3,000 scattered pairs, or under a millisecond on the loop. */
@@ -21,12 +28,18 @@ final class Applier {
     /** A version is published at least this often during a catch-up. */
     private static final int MAX_RUN_BYTES = 4 << 20;
 
+    /** How long small entries wait for running counts. Longer than a usual pass; after it, they copy what they edit. */
+    private static final long MAX_LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     interface Listener {
         /** Called in log order, when {@link #getView} already includes the entry. */
         void onApplied(long index, RangeState.Result result);
 
         /** The state is back from a worker, or memory has been released. */
         void onIdle();
+
+        /** An entry needed a damaged file and is half applied, so the replica must close. */
+        void onDamaged(String reason);
     }
 
     private final Environment environment;
@@ -34,11 +47,14 @@ final class Applier {
     private final Listener listener;
     private final Runnable retry;
     private final Queue<Runnable> exclusiveTasks = new ArrayDeque<>();
+    private final Runnable leaseListener;
+    private final ViewPublisher views;
     private RangeState state;
-    private ReadView view;
+    private EventLoop.@Nullable Timer leaseTimer;
+    private boolean isLeaseWaitOver;
     private long deltaBytes;
-
     private long fileBytes;
+    private long growthBytes;
     private long chargedBytes;
     private boolean isLent;
     private boolean isClosed;
@@ -49,26 +65,42 @@ final class Applier {
         this.listener = listener;
         this.state = state;
         retry = listener::onIdle;
-        view = state.createView();
+        leaseListener = () -> environment.loop().execute(retry);
+        views = new ViewPublisher(state.createView());
         updateCharge(0);
     }
 
     ReadView getView() {
-        return view;
+        return views.getView();
+    }
+
+    /** Any thread may call it. */
+    @Nullable
+    ViewLease leaseView(long leaderTerm) {
+        return views.leaseView(leaderTerm);
     }
 
     long getDeltaBytes() {
         if (!isLent) {
-            deltaBytes = state.getStore().getDeltaBytes();
+            deltaBytes = state.getStore().getUnsavedBytes();
         }
         return deltaBytes;
     }
 
     long getFileBytes() {
         if (!isLent) {
-            fileBytes = state.getStore().getStoredBytes() - getDeltaBytes();
+            RangeStore store = state.getStore();
+            fileBytes = (long)
+                    (store.getVisibleShare() * (double) SegmentSource.countBytes(SegmentSource.listFiles(store)));
         }
         return fileBytes;
+    }
+
+    long getGrowthBytes() {
+        if (!isLent) {
+            growthBytes = state.getStore().estimateUnsavedGrowth();
+        }
+        return growthBytes;
     }
 
     long getProducerBytes() {
@@ -88,8 +120,10 @@ final class Applier {
         return state.getWriteSampler();
     }
 
-    boolean needsCompaction() {
-        return !isLent && state.getStore().needsCompaction();
+    /** Returns the store for reading, or null while a worker has it. */
+    @Nullable
+    RangeStore findIdleStore() {
+        return isLent || isClosed ? null : state.getStore();
     }
 
     /** Runs {@code task} as soon as no worker has the state, and publishes what it changed. */
@@ -98,18 +132,44 @@ final class Applier {
             exclusiveTasks.add(() -> runExclusively(task));
         } else {
             task.accept(state);
-            view = state.createView();
-            updateCharge(0);
+            // The task may have lent the state to a worker.
+            if (!isLent) {
+                publishView();
+            }
         }
+    }
+
+    /** Lends the state to a worker for {@code task} as soon as possible, then publishes it and runs {@code callback} on the loop. */
+    void runOnWorker(Consumer<RangeState> task, Runnable callback) {
+        if (isLent) {
+            exclusiveTasks.add(() -> runOnWorker(task, callback));
+            return;
+        }
+        isLent = true;
+        RangeVersion published = getView().data().retain();
+        environment.workers().execute(Priority.WRITE, () -> {
+            Runnable completion = runTask(task, callback);
+            environment.loop().execute(() -> {
+                isLent = false;
+                completion.run();
+                releaseOnWorker(published);
+                while (!isLent && !exclusiveTasks.isEmpty()) {
+                    exclusiveTasks.remove().run();
+                }
+                listener.onIdle();
+            });
+        });
     }
 
     /** Only a task of {@link #runExclusively} may call it. */
     void replaceState(RangeState newState) {
+        closeStore(state.getStore());
         state = newState;
-        view = state.createView();
+        publishView();
     }
 
     void applyThrough(RaftLog log, long commitIndex) {
+        ReadView view = getView();
         boolean isLarge =
                 log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > SMALL_ENTRY_BYTES;
         if (isLent || view.appliedIndex() >= commitIndex || !budget.admitsEntries(isLarge, retry)) {
@@ -123,8 +183,13 @@ final class Applier {
         }
         List<@Nullable Command> commands = decodeCommands(entries);
         if (commands.stream().noneMatch(RangeState::isExpensive)) {
-            publish(applyEntries(entries, commands, chargedBytes + budget.getMaxEstimate()));
-            if (view.appliedIndex() < commitIndex) {
+            if (mustWaitForLeases()) {
+                return;
+            }
+            List<RangeState.Result> results = applyEntries(entries, commands, chargedBytes + budget.getMaxEstimate());
+            publishView();
+            reportResults(results);
+            if (getView().appliedIndex() < commitIndex) {
                 retry.run();
             }
         } else if (budget.admitsEntries(true, retry)) {
@@ -132,10 +197,51 @@ final class Applier {
         }
     }
 
-    /** Returns the replica's charge to the budget. */
+    /** Frees the store, and returns the replica's charge to the budget. */
     void close() {
-        isClosed = true;
-        updateCharge(0);
+        if (!isClosed) {
+            isClosed = true;
+            views.close();
+            updateCharge(0);
+            runExclusively(closed -> closeStore(closed.getStore()));
+        }
+    }
+
+    private boolean mustWaitForLeases() {
+        if (isLeaseWaitOver || !views.isLeased(leaseListener)) {
+            return false;
+        }
+        if (leaseTimer == null) {
+            leaseTimer = environment.loop().schedule(MAX_LEASE_WAIT_NANOS, () -> {
+                isLeaseWaitOver = true;
+                retry.run();
+            });
+        }
+        return true;
+    }
+
+    /** Runs on a worker, and returns what the loop must do afterwards. */
+    private Runnable runTask(Consumer<RangeState> task, Runnable callback) {
+        try {
+            task.accept(state);
+        } catch (UnreadableTagException e) {
+            return () -> listener.onDamaged(String.valueOf(e.getMessage()));
+        }
+        return () -> {
+            publishView();
+            callback.run();
+        };
+    }
+
+    private void closeStore(RangeStore store) {
+        RangeVersion version = store.getVersion().retain();
+        store.close();
+        releaseOnWorker(version);
+    }
+
+    /** Freeing the tags of a range takes milliseconds. */
+    private void releaseOnWorker(RangeVersion version) {
+        environment.workers().execute(Priority.WRITE, version::release);
     }
 
     private void updateCharge(long estimatedGrowthBytes) {
@@ -147,18 +253,10 @@ final class Applier {
     private void applyOnWorker(List<Entry> entries, long estimatedGrowthBytes) {
         updateCharge(estimatedGrowthBytes);
         long maxDeltaBytes = chargedBytes;
-        isLent = true;
-        environment.workers().execute(Priority.WRITE, () -> {
-            List<RangeState.Result> results = applyEntries(entries, decodeCommands(entries), maxDeltaBytes);
-            environment.loop().execute(() -> {
-                isLent = false;
-                publish(results);
-                while (!exclusiveTasks.isEmpty()) {
-                    exclusiveTasks.remove().run();
-                }
-                listener.onIdle();
-            });
-        });
+        List<RangeState.Result> results = new ArrayList<>();
+        runOnWorker(
+                _ -> results.addAll(applyEntries(entries, decodeCommands(entries), maxDeltaBytes)),
+                () -> reportResults(results));
     }
 
     private static List<@Nullable Command> decodeCommands(List<Entry> entries) {
@@ -169,23 +267,32 @@ final class Applier {
         return commands;
     }
 
-    /** Stops after the entry that takes the delta to {@code maxDeltaBytes}. */
+    /** Stops after the entry that takes the unsaved edits to {@code maxDeltaBytes}, and after a split, whose right half a later failure would leak. */
     private List<RangeState.Result> applyEntries(
             List<Entry> entries, List<@Nullable Command> commands, long maxDeltaBytes) {
         List<RangeState.Result> results = new ArrayList<>(entries.size());
         for (int offset = 0; offset < entries.size(); offset++) {
             results.add(state.apply(entries.get(offset), commands.get(offset)));
-            if (state.getStore().getDeltaBytes() >= maxDeltaBytes) {
+            if (state.getStore().getUnsavedBytes() >= maxDeltaBytes
+                    || results.getLast() instanceof RangeState.Result.SplitOff) {
                 break;
             }
         }
         return results;
     }
 
-    private void publish(List<RangeState.Result> results) {
-        long index = view.appliedIndex();
-        view = state.createView();
+    private void publishView() {
+        views.publishView(state.createView());
+        if (leaseTimer != null) {
+            leaseTimer.cancel();
+            leaseTimer = null;
+            isLeaseWaitOver = false;
+        }
         updateCharge(0);
+    }
+
+    private void reportResults(List<RangeState.Result> results) {
+        long index = getView().appliedIndex() - results.size();
         for (RangeState.Result result : results) {
             listener.onApplied(++index, result);
         }

@@ -1,15 +1,10 @@
 package io.orthant.server.replica;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.orthant.bitmap.storage.Checkpoint;
-import io.orthant.bitmap.storage.CorruptSegmentException;
 import io.orthant.bitmap.storage.RangeStore;
-import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.RaftNode;
-import io.orthant.server.runtime.Disk;
+import io.orthant.server.replica.CompactionPolicy.Urgency;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.Workers.Priority;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,13 +12,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Decides which replicas write their state to files, which releases their heap and their part of the shared log. */
 final class Checkpointer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
 
     /** Optional compactions take at most a fifth of one core, and of the disk's bandwidth. */
     private static final int COMPACTION_PAUSE_FACTOR = 4;
@@ -135,13 +126,26 @@ final class Checkpointer {
 
     /** Round robin by range ID, so that a hot range cannot keep deleted users in another range's files. */
     private void startCompaction() {
-        if (isCompacting || !hasFreeSlot() || environment.loop().getNanoTime() - nextCompactionNanos < 0) {
+        boolean isPausing = environment.loop().getNanoTime() - nextCompactionNanos < 0;
+        long nowMillis = environment.loop().getWallClockMillis();
+        List<Replica> dueReplicas = new ArrayList<>();
+        for (Replica replica : host.getReplicas()) {
+            RangeStore store = replica.getApplier().findIdleStore();
+            Urgency urgency = store == null
+                    ? Urgency.NONE
+                    : replica.getPersistence()
+                            .getCompactionPolicy()
+                            .updateUrgency(store, replica.getAppliedIndex(), nowMillis);
+            if (urgency == Urgency.OVERDUE || (urgency == Urgency.DUE && !isPausing)) {
+                dueReplicas.add(replica);
+            }
+        }
+        if (isCompacting || !hasFreeSlot()) {
             return;
         }
-        host.getReplicas().stream()
-                .filter(replica -> isEligible(replica)
-                        && replica.getPersistence().isDurable()
-                        && replica.getApplier().needsCompaction())
+        dueReplicas.stream()
+                .filter(replica ->
+                        isEligible(replica) && replica.getPersistence().isDurable())
                 .min(Comparator.comparing(replica -> replica.getRangeId() <= compactedRangeId))
                 .ifPresent(replica -> {
                     compactedRangeId = replica.getRangeId();
@@ -171,92 +175,34 @@ final class Checkpointer {
                 isCompacting &= !isCompaction;
             } else {
                 requested.remove(replica);
-                new Job(replica, state, isCompaction).start();
+                long startNanos = environment.loop().getNanoTime();
+                new CheckpointJob(
+                                environment,
+                                host.getStore().getSegmentFiles(),
+                                replica,
+                                state,
+                                isCompaction,
+                                result -> finishCheckpoint(replica, result, isCompaction, startNanos))
+                        .start();
             }
         });
     }
 
-    private final class Job {
-        private final Replica replica;
-        private final RangeStore store;
-        private final boolean isCompaction;
-        private final Checkpoint checkpoint;
-        private final RangeImage image;
-        private final String fileName;
-        private final long startNanos;
-
-        Job(Replica replica, RangeState state, boolean isCompaction) {
-            this.replica = replica;
-            this.isCompaction = isCompaction;
-            store = state.getStore();
-            checkpoint = store.beginCheckpoint(isCompaction);
-            image = state.createImage();
-            fileName = host.getStore().getSegmentFiles().createName(replica.getRangeId());
-            startNanos = environment.loop().getNanoTime();
+    private void finishCheckpoint(Replica replica, CheckpointJob.Result result, boolean isCompaction, long startNanos) {
+        long nowNanos = environment.loop().getNanoTime();
+        if (result == CheckpointJob.Result.SAVED) {
+            host.announceImage(replica);
+        } else if (replica.getPersistence().getImage() == null) {
+            requested.add(replica);
         }
-
-        void start() {
-            boolean isUrgent = !replica.getPersistence().isDurable() && !checkpoint.isCompaction();
-            environment.workers().execute(isUrgent ? Priority.WRITE : Priority.BACKGROUND, () -> {
-                try {
-                    SegmentFile file = writeFile();
-                    environment.loop().execute(() -> finish(file));
-                } catch (IOException e) {
-                    environment.loop().execute(() -> fail(e));
-                }
-            });
+        if (result == CheckpointJob.Result.FAILED) {
+            nextAttemptNanos = nowNanos + RETRY_NANOS;
         }
-
-        private SegmentFile writeFile() throws IOException {
-            try (Disk.OutputFile output = environment.disk().createFile(fileName)) {
-                checkpoint.writeTo(output);
-                output.sync();
-            }
-            return SegmentFile.open(fileName, environment.disk().mapFile(fileName));
+        running.remove(replica);
+        if (isCompaction) {
+            isCompacting = false;
+            nextCompactionNanos = nowNanos + COMPACTION_PAUSE_FACTOR * (nowNanos - startNanos);
         }
-
-        private void fail(IOException error) {
-            LOGGER.warn("Cannot write {}: {}", fileName, error.toString());
-            nextAttemptNanos = environment.loop().getNanoTime() + RETRY_NANOS;
-            if (error instanceof CorruptSegmentException corruption) {
-                host.discardReplicasUsing(corruption);
-            }
-            finish(null);
-        }
-
-        private void finish(@Nullable SegmentFile file) {
-            replica.getApplier().runExclusively(state -> {
-                // A snapshot may have replaced the store.
-                if (file != null && !replica.isClosed() && state.getStore().equals(store)) {
-                    store.finishCheckpoint(checkpoint, file);
-                    List<SegmentFile> files = store.getFiles();
-                    replica.getPersistence().writeImage(image.withFiles(files), files);
-                    host.announceImage(replica);
-                    recordMetrics(file);
-                } else {
-                    store.abortCheckpoint(checkpoint);
-                    host.getStore().getSegmentFiles().removeFile(fileName, false);
-                    if (replica.getPersistence().getImage() == null) {
-                        requested.add(replica);
-                    }
-                }
-                running.remove(replica);
-                if (isCompaction) {
-                    long nowNanos = environment.loop().getNanoTime();
-                    isCompacting = false;
-                    nextCompactionNanos = nowNanos + COMPACTION_PAUSE_FACTOR * (nowNanos - startNanos);
-                }
-                environment.loop().execute(Checkpointer.this::startCheckpoints);
-            });
-        }
-
-        private void recordMetrics(SegmentFile file) {
-            String kind = checkpoint.isCompaction() ? "compaction" : "delta";
-            MeterRegistry metrics = environment.metrics();
-            metrics.timer("orthant.checkpoint", "kind", kind)
-                    .record(environment.loop().getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-            metrics.counter("orthant.checkpoint.written.bytes", "kind", kind)
-                    .increment((double) file.getContent().byteSize());
-        }
+        environment.loop().execute(this::startCheckpoints);
     }
 }

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Bounds the heap deltas of a node by delaying the application of committed entries until a checkpoint releases memory
+ * Bounds the unsaved edits on the heap of a node by delaying the application of committed entries until a checkpoint releases memory
  * (I8). Admission cannot do that, since it sees only the size of an entry (journal/memory-budget.md).
  */
 final class DeltaBudget {
-    /** An isolated ID takes 5 bytes of an entry, and up to 120 as a member and a known user in a delta. */
-    private static final int MAX_EXPANSION_FACTOR = 24;
+    /** An ID of a dense chunk takes 2 bytes of an entry or less, and 8 as an unsaved edit. */
+    private static final int MAX_EXPANSION_FACTOR = 4;
 
     private final long workerLimitBytes;
     private final Set<Runnable> waiters = new LinkedHashSet<>();

@@ -1,7 +1,8 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.CorruptSegmentException;
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.segment.CorruptSegmentException;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
 import io.orthant.server.replica.ReplicaMessages.DigestReport;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 final class IntegrityChecker {
     private static final Logger LOGGER = LoggerFactory.getLogger(IntegrityChecker.class);
 
-    /** 125 MB/s, about 1% of a core. */
-    private static final long SCRUB_NANOS_PER_BYTE = 8;
+    /** 16 MB/s. No answer depends on the scrub: it only finds damage before a second replica has some too. */
+    private static final long SCRUB_NANOS_PER_BYTE = 64;
 
     private static final long MIN_SCRUB_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** A digest decodes a whole range, so each node starts one comparison in this period. */
@@ -55,13 +55,22 @@ final class IntegrityChecker {
         });
     }
 
-    void computeDigest(Replica replica, long index, LongSupplier digestFunction) {
+    void computeDigest(Replica replica, long index, RangeState.Result.DigestDue due) {
         if (runningDigestCount >= MAX_RUNNING_DIGEST_COUNT) {
             return;
         }
         runningDigestCount++;
+        due.version().retain();
         environment.workers().execute(Priority.BACKGROUND, () -> {
-            long digest = digestFunction.getAsLong();
+            long digest;
+            try {
+                digest = due.computeDigest();
+            } catch (UnreadableTagException e) {
+                environment.loop().execute(() -> runningDigestCount--);
+                return;
+            } finally {
+                due.version().release();
+            }
             environment.loop().execute(() -> {
                 runningDigestCount--;
                 DigestReport report = new DigestReport(
@@ -122,18 +131,22 @@ final class IntegrityChecker {
 
     private void scrubFileAfter(String previousName) {
         EventLoop loop = environment.loop();
-        SegmentFile file = host.getStore().getSegmentFiles().findNextFile(previousName);
+        SegmentFiles segmentFiles = host.getStore().getSegmentFiles();
+        SegmentFile file = segmentFiles.findNextFile(previousName);
         if (file == null) {
             loop.schedule(MIN_SCRUB_PAUSE_NANOS, () -> scrubFileAfter(""));
             return;
         }
         String name = file.getName();
-        long pauseNanos = Math.max(MIN_SCRUB_PAUSE_NANOS, file.getContent().byteSize() * SCRUB_NANOS_PER_BYTE);
+        long pauseNanos = Math.max(MIN_SCRUB_PAUSE_NANOS, file.getByteCount() * SCRUB_NANOS_PER_BYTE);
+        file.retain();
         environment.workers().execute(Priority.BACKGROUND, () -> {
             try {
-                file.verify();
+                file.verifyChecksums();
             } catch (CorruptSegmentException e) {
-                loop.execute(() -> host.discardReplicasUsing(e));
+                segmentFiles.reportDamage(e);
+            } finally {
+                file.release();
             }
             loop.execute(() -> loop.schedule(pauseNanos, () -> scrubFileAfter(name)));
         });

@@ -31,6 +31,10 @@ public interface LocalReplica {
     /** Returns the applied version, however stale. */
     ReadView getView();
 
+    /** Returns the applied version for a count, with the {@code leaderTerm} of an earlier view, or null once the replica is closed. Small updates wait a few milliseconds for the lease to end. Workers call it. */
+    @Nullable
+    ViewLease leaseView(long leaderTerm);
+
     /**
      * Passes the applied version to {@code callback} once it includes {@code minimumIndex} and all that this replica
      * may have acknowledged or, unless it leads, knows to be committed; usually before this method returns. Passes null if that takes over a second or the replica closes.

@@ -42,13 +42,17 @@ final class NodeStore implements WriteAheadLog.Owner {
     private long imageFileNumber;
 
     /** @param replicas a live view; the caller logs all their images in the same loop task as the first node image */
-    NodeStore(Environment environment, StoreLoader.StoredNode stored, Collection<Replica> replicas) {
+    NodeStore(
+            Environment environment,
+            SegmentFiles segmentFiles,
+            StoreLoader.StoredNode stored,
+            Collection<Replica> replicas) {
         this.replicas = replicas;
         nodeId = environment.nodeId();
         NodeImage image = stored.nodeImage();
         tombstones = new TreeMap<>(image == null ? Map.of() : image.tombstones());
         skippedSplits = new ArrayList<>(image == null ? List.of() : image.skippedSplits());
-        segmentFiles = new SegmentFiles(environment);
+        this.segmentFiles = segmentFiles;
         rollbackDetector = new RollbackDetector(
                 image, stored.log().sequence(), environment.loop().getWallClockMillis(), environment.machineMemory());
         soleWitness = stored.soleWitness();

@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.segment.SegmentFile;
 import java.util.List;
 import java.util.Map;
 
@@ -27,9 +28,14 @@ public record RangeImage(
         return new RangeImage(0, 0, descriptor, 0, List.of(), Map.of(), List.of());
     }
 
+    /** The system range has no IDs, so its store stays empty whatever its interval is. */
+    IdInterval getStoreInterval() {
+        return descriptor.interval().isEmpty() ? IdInterval.ALL : descriptor.interval();
+    }
+
     RangeImage withFiles(List<SegmentFile> segmentFiles) {
         List<StoredFile> storedFiles = segmentFiles.stream()
-                .map(file -> new StoredFile(file.getName(), file.getContent().byteSize()))
+                .map(file -> new StoredFile(file.getName(), file.getByteCount()))
                 .toList();
         return new RangeImage(index, term, descriptor, clockMillis, producers, metadata, storedFiles);
     }

@@ -8,7 +8,6 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.tags.TagOperationRegistry;
@@ -18,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a range. One thread at a time uses it; its result depends only on the entries. */
@@ -29,7 +27,12 @@ final class RangeState {
 
         record SplitOff(RangeState rightHalf) implements Result {}
 
-        record DigestDue(LongSupplier digest) implements Result {}
+        /** Its receiver must release {@code version}. */
+        record DigestDue(RangeVersion version, TagImage tags) implements Result {
+            long computeDigest() {
+                return version.computeDigest() + tags.computeDigest();
+            }
+        }
     }
 
     private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
@@ -58,12 +61,6 @@ final class RangeState {
         term = image.term();
     }
 
-    static RangeState open(RangeImage image, List<SegmentFile> files) {
-        // The system range has no IDs; its store stays empty.
-        IdInterval interval = image.descriptor().interval();
-        return new RangeState(image, RangeStore.open(interval.isEmpty() ? IdInterval.ALL : interval, files));
-    }
-
     static byte[] encodeCommand(Command command) {
         return COMMAND_CODEC.encode((Record) command);
     }
@@ -76,19 +73,19 @@ final class RangeState {
         return decoded instanceof Command.ApplyWriteV1 write ? write.toCommand() : (Command) decoded;
     }
 
-    /** Returns whether a command may take long although it is small. */
+    /** Returns whether a command may take long or read files although it is small. */
     static boolean isExpensive(@Nullable Command command) {
         if (!(command instanceof Command.ApplyWrite applyWrite)) {
             return false;
         }
-        if (applyWrite.write().operation() instanceof Operation.Update update) {
-            UpdateBatch.Cursor cursor = UpdateBatch.wrap(update.batch()).openCursor();
-            return cursor.next() && cursor.getKind() == UpdateBatch.Kind.DELETE_USERS;
+        Operation operation = applyWrite.write().operation();
+        if (operation instanceof Operation.ChangeTags(TagStep step)) {
+            return !(step instanceof TagStep.RegistryStep);
         }
-        if (applyWrite.write().operation() instanceof Operation.ChangeTags(TagStep step)) {
-            return step instanceof TagStep.Stage || step instanceof TagStep.Resolve;
-        }
-        return applyWrite.write().operation() instanceof Operation.SaveTag;
+        byte[] batch = operation.findBatch();
+        return batch == null
+                ? operation instanceof Operation.SaveTag
+                : UpdateBatch.wrap(batch).getPairCount() > RangeStore.MAX_NON_BLOCKING_PAIR_COUNT;
     }
 
     RangeStore getStore() {
@@ -127,11 +124,8 @@ final class RangeState {
                 producers.advanceClock(elapsedMillis);
                 yield DONE;
             }
-            case Command.CompareDigests() -> {
-                RangeVersion version = store.getVersion();
-                TagImage tags = createTagImage(descriptor);
-                yield new Result.DigestDue(() -> version.computeDigest() + tags.computeDigest());
-            }
+            case Command.CompareDigests() ->
+                new Result.DigestDue(store.getVersion().retain(), createTagImage(descriptor));
         };
     }
 
@@ -209,7 +203,8 @@ final class RangeState {
         }
         RestoreFence next = fence.applyStep(epoch, step);
         if (fence.discardsData(next)) {
-            store = RangeStore.open(descriptor.interval(), List.of());
+            store.close();
+            store = RangeStore.create(store.getHeap(), descriptor.interval());
             stager = new TagStager(stager.getVersions(), store);
         }
         if (step instanceof RestoreStep.Load(byte[] batch)) {

@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One applied version of a range (I3). Any thread may use it.
+ * One applied version of a range (I3). Its {@code data} is readable only in the task of the event loop that
+ * obtained it, unless that is retained or leased.
  *
  * @param leaderTerm the term that the replica leads, if it has applied an entry of that term; otherwise 0
  * @param metadata empty except in the system range
@@ -28,7 +29,7 @@ public record ReadView(
 
     /**
      * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. It copies
-     * their tags, so the event loop must not call it.
+     * their tags, so the event loop must not call it. The caller must release the data of the result.
      */
     public ReadView withCommitted(Collection<Long> committedIds) {
         TagVersions versions = tagVersions;
@@ -39,16 +40,12 @@ public record ReadView(
                 switches.add(change.toSwitch());
             }
         }
-        return switches.isEmpty()
-                ? this
-                : new ReadView(
-                        descriptor,
-                        appliedIndex,
-                        leaderTerm,
-                        data.withSwitchedTags(switches),
-                        metadata,
-                        versions,
-                        tagRegistry);
+        RangeVersion switched = switches.isEmpty() ? data.retain() : data.withSwitchedTags(switches);
+        return new ReadView(descriptor, appliedIndex, leaderTerm, switched, metadata, versions, tagRegistry);
+    }
+
+    public ReadView withData(RangeVersion newData) {
+        return new ReadView(descriptor, appliedIndex, leaderTerm, newData, metadata, tagVersions, tagRegistry);
     }
 
     ReadView withLeaderTerm(long term) {

@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
@@ -62,6 +61,13 @@ final class Replica implements LocalReplica {
             @Override
             public void onIdle() {
                 scheduleFlush();
+            }
+
+            @Override
+            public void onDamaged(String reason) {
+                if (!isClosed) {
+                    host.discardReplica(Replica.this, reason);
+                }
             }
         });
         announcedView = applier.getView();
@@ -187,6 +193,11 @@ final class Replica implements LocalReplica {
     }
 
     @Override
+    public @Nullable ViewLease leaseView(long leaderTerm) {
+        return applier.leaseView(leaderTerm);
+    }
+
+    @Override
     public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
         raft.recordRead();
         // A leader acknowledges only what it has applied, so its reads need not wait for a bulk entry in progress.
@@ -275,8 +286,8 @@ final class Replica implements LocalReplica {
         scheduleFlush();
     }
 
-    void tick(boolean isDiskStalled) {
-        raft.setCanCampaign(!isDiskStalled);
+    void tick(boolean avoidsLeadership) {
+        raft.setCanCampaign(!avoidsLeadership);
         if (persistence.isDurable() && !isWaitingForWitness()) {
             raft.tick();
         }
@@ -284,7 +295,7 @@ final class Replica implements LocalReplica {
         if (current != null) {
             current.proposer().proposeClockAdvanceIfDue();
         }
-        if (isDiskStalled) {
+        if (avoidsLeadership) {
             getDescriptor().configuration().members().forEach(member -> transferLeadership(member.nodeId()));
         }
         scheduleFlush();
@@ -339,10 +350,10 @@ final class Replica implements LocalReplica {
         return largestBytes > Applier.SMALL_ENTRY_BYTES ? totalBytes : Math.min(totalBytes, Applier.SMALL_ENTRY_BYTES);
     }
 
-    /** A delta of sparse IDs is ten times the size of its file, which would split the range for good; its entries are not. */
+    /** Dense IDs take less than the estimated growth, in files as in their entries. */
     private long estimateStoredBytes() {
         long entryBytes = raft.getLog().getBytesBetween(persistence.getImageIndex(), getAppliedIndex());
-        return applier.getFileBytes() + Math.min(applier.getDeltaBytes(), entryBytes);
+        return applier.getFileBytes() + Math.min(applier.getGrowthBytes(), entryBytes);
     }
 
     private boolean hasAppliedOwnTerm() {
@@ -372,7 +383,16 @@ final class Replica implements LocalReplica {
     }
 
     private void handleResult(long index, RangeState.Result result) {
+        if (result instanceof RangeState.Result.DigestDue digest) {
+            if (!isClosed && index > openedIndex) {
+                host.compareDigests(this, index, digest);
+            }
+            digest.version().release();
+        }
         if (isClosed) {
+            if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
+                rightHalf.getStore().close();
+            }
             return;
         }
         // The index of a proposal may hold another leader's entry once this replica has lost its leadership.
@@ -383,8 +403,6 @@ final class Replica implements LocalReplica {
         if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
             evaluationNanos.reset();
             host.createRightHalf(this, index, rightHalf);
-        } else if (result instanceof RangeState.Result.DigestDue(LongSupplier digest) && index > openedIndex) {
-            host.compareDigests(this, index, digest);
         }
     }
 

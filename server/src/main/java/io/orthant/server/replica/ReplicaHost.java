@@ -1,7 +1,9 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.storage.CorruptSegmentException;
+import io.orthant.bitmap.segment.CorruptSegmentException;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.HardState;
 import io.orthant.raft.Leader;
@@ -21,10 +23,7 @@ import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.StoreLoader.StoredNode;
 import io.orthant.server.replica.StoreLoader.StoredReplica;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.transport.Transport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,7 +33,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +54,9 @@ public final class ReplicaHost implements LocalReplicas {
     private final Transport transport;
     private final boolean acceptsDataLoss;
     private final MemoryBudget memory;
+    private final SegmentFiles segmentFiles;
     private final Checkpointer checkpointer;
+    private final Evictor evictor;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
@@ -75,13 +75,17 @@ public final class ReplicaHost implements LocalReplicas {
     private long tickCount;
 
     /** @param acceptsDataLoss for 15 minutes, lets a range that lost two replicas continue from the newest log that is left */
+    private boolean isStopping;
+
     public ReplicaHost(Environment environment, Transport transport, boolean acceptsDataLoss) {
         this.environment = environment;
         this.transport = transport;
         this.acceptsDataLoss = acceptsDataLoss;
         memory = new MemoryBudget(environment.heapBytes());
+        segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
-        snapshotSender = new SnapshotSender(environment, transport, checkpointer);
+        evictor = new Evictor(environment, checkpointer::requestCheckpoint);
+        snapshotSender = new SnapshotSender(environment, transport, segmentFiles, checkpointer);
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
         lostRangeReporter = new LostRangeReporter(environment.nodeId());
@@ -106,14 +110,7 @@ public final class ReplicaHost implements LocalReplicas {
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
         registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
         transport.addDisconnectListener(this::handleDisconnect);
-        environment.workers().execute(Priority.BACKGROUND, () -> {
-            try {
-                StoredNode stored = StoreLoader.loadStore(environment.disk(), environment.nodeId());
-                environment.loop().execute(() -> openStore(stored));
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot open the data directory: " + e.getMessage(), e);
-            }
-        });
+        StoreLoader.loadStore(environment, segmentFiles, this::openStore);
     }
 
     @Override
@@ -154,7 +151,11 @@ public final class ReplicaHost implements LocalReplicas {
             if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
                 throw new IllegalStateException("node " + environment.nodeId() + " already has range " + rangeId);
             }
-            Replica replica = createReplica(1, RangeState.open(image, List.of()), 0, StateLoss.NONE);
+            Replica replica = createReplica(
+                    1,
+                    new RangeState(image, RangeStore.create(environment.nativeHeap(), image.getStoreInterval())),
+                    0,
+                    StateLoss.NONE);
             replica.getPersistence().writeImage(image, List.of());
             replica.getRaft().campaign();
         }
@@ -213,7 +214,7 @@ public final class ReplicaHost implements LocalReplicas {
         snapshotSender.handleNewImage(replica);
     }
 
-    void compareDigests(Replica replica, long index, LongSupplier digest) {
+    void compareDigests(Replica replica, long index, RangeState.Result.DigestDue digest) {
         integrityChecker.computeDigest(replica, index, digest);
     }
 
@@ -233,6 +234,7 @@ public final class ReplicaHost implements LocalReplicas {
         RangeImage image = state.createImage();
         long rangeId = image.descriptor().getRangeId();
         if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
+            state.getStore().close();
             return;
         }
         RaftNode parentRaft = parent.getRaft();
@@ -245,7 +247,7 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    void discardReplicasUsing(CorruptSegmentException corruption) {
+    private void discardReplicasUsing(CorruptSegmentException corruption) {
         for (Replica replica : List.copyOf(replicas.values())) {
             if (replica.getPersistence().getFiles().stream()
                     .anyMatch(file -> file.getName().equals(corruption.getFileName()))) {
@@ -296,7 +298,7 @@ public final class ReplicaHost implements LocalReplicas {
 
     /** Writes the whole state as the first batch of a new log file, which makes all that was read durable. */
     private void openStore(StoredNode stored) {
-        NodeStore opened = new NodeStore(environment, stored, replicas.values());
+        NodeStore opened = new NodeStore(environment, segmentFiles, stored, replicas.values());
         store = opened;
         recordDamage(stored.countDamagedReplicas());
         for (StoredReplica storedReplica : stored.replicas()) {
@@ -311,15 +313,21 @@ public final class ReplicaHost implements LocalReplicas {
             }
         }
         RecoveryController.handleLogCondition(stored.log().condition(), opened, replicas.values());
+        List<String> previousNames = new ArrayList<>();
         for (StoredReplica storedReplica : stored.replicas()) {
             Replica replica = replicas.get(storedReplica.image.descriptor().getRangeId());
             if (replica != null) {
-                replica.getPersistence()
-                        .writeImage(
-                                storedReplica.image, replica.getPersistence().getFiles());
+                List<SegmentFile> files = replica.getPersistence().getFiles();
+                replica.getPersistence().writeImage(storedReplica.image.withFiles(files), files);
+                storedReplica.image.files().forEach(file -> previousNames.add(file.name()));
             }
         }
-        opened.writeNodeImage(this::openChannel);
+        // Files of format 1 are deleted once the images of their conversions are durable.
+        previousNames.forEach(segmentFiles::retainFile);
+        opened.writeNodeImage(() -> {
+            previousNames.forEach(name -> segmentFiles.releaseFile(name, false));
+            openChannel();
+        });
     }
 
     private void openChannel() {
@@ -367,14 +375,27 @@ public final class ReplicaHost implements LocalReplicas {
         startTasks.forEach(Runnable::run);
     }
 
+    /** Transfers all leaderships and seeks no new ones. Runs {@code callback} once none is left that another voter could take. */
+    public void transferLeaderships(Runnable callback) {
+        isStopping = true;
+        if (replicas.values().stream()
+                .anyMatch(replica -> replica.isLeader()
+                        && replica.getDescriptor().configuration().getVoterCount() > 1)) {
+            environment.loop().schedule(TICK_NANOS, () -> transferLeaderships(callback));
+        } else {
+            callback.run();
+        }
+    }
+
     private void tickReplicas() {
         boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
         getRecovery().handleTick();
         for (Replica replica : replicas.values()) {
-            replica.tick(isDiskStalled);
+            replica.tick(isDiskStalled || isStopping);
         }
         snapshotSender.tick(replicas.values());
         checkpointer.startCheckpoints();
+        evictor.startSweepIfDue(replicas.values());
         if (tickCount++ % TICKS_PER_SECOND == 0) {
             getRecovery().reportPosition();
             getStore().writePeerPositions();

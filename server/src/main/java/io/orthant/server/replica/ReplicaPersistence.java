@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.raft.LogWrite;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.LogRecords.ReplicaDeletion;
@@ -19,6 +20,7 @@ final class ReplicaPersistence {
     private final long rangeId;
     private final RaftNode raft;
     private final Runnable onWriteDurable;
+    private final CompactionPolicy compactionPolicy;
     private final List<Runnable> deferredTasks = new ArrayList<>();
     /** Right halves that exist on disk only as this replica's image plus its split entries. */
     private final List<ReplicaPersistence> rightHalves = new ArrayList<>();
@@ -33,7 +35,8 @@ final class ReplicaPersistence {
         this.rangeId = rangeId;
         this.raft = raft;
         this.onWriteDurable = onWriteDurable;
-        files = state.getStore().getFiles();
+        files = SegmentSource.listFiles(state.getStore());
+        compactionPolicy = new CompactionPolicy(files, raft.getLog().getLastIndex());
         store.getSegmentFiles().retainFiles(files);
     }
 
@@ -57,6 +60,10 @@ final class ReplicaPersistence {
 
     List<SegmentFile> getFiles() {
         return files;
+    }
+
+    CompactionPolicy getCompactionPolicy() {
+        return compactionPolicy;
     }
 
     void deferUntilDurable(Runnable task) {
@@ -88,6 +95,7 @@ final class ReplicaPersistence {
         List<SegmentFile> oldFiles = files;
         store.getSegmentFiles().retainFiles(newFiles);
         files = newFiles;
+        newFiles.forEach(compactionPolicy::recordFile);
         image = newImage;
         imageFileNumber = store.getLogFileNumber();
         store.appendRecord(

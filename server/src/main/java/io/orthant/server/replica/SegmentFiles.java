@@ -1,32 +1,74 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.segment.CorruptSegmentException;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.segment.SegmentSource;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers.Priority;
 import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Names the node's segment files and counts their references, since both halves of a split share files. */
+/**
+ * Names, writes and opens the node's segment files, and deletes those that no image refers to. Both halves of a split share
+ * files, so it counts references. Any thread may call the methods that throw {@link IOException}, and {@link #reportDamage}.
+ */
 final class SegmentFiles {
     static final String PREFIX = "segment-";
     static final String QUARANTINE_PREFIX = "quarantine-";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
 
+    interface ContentWriter {
+        void writeTo(WritableByteChannel output) throws IOException;
+    }
+
     private final Environment environment;
+    private final Consumer<CorruptSegmentException> damageListener;
     private final Map<String, Integer> referenceCounts = new HashMap<>();
     private final NavigableMap<String, SegmentFile> files = new TreeMap<>();
 
-    SegmentFiles(Environment environment) {
+    /** @param damageListener runs on the loop */
+    SegmentFiles(Environment environment, Consumer<CorruptSegmentException> damageListener) {
         this.environment = environment;
+        this.damageListener = damageListener;
+    }
+
+    void writeFile(String name, ContentWriter content) throws IOException {
+        try (Disk.OutputFile output = environment.disk().createFile(name)) {
+            content.writeTo(output);
+            output.sync();
+        }
+    }
+
+    /** The caller releases the result. */
+    SegmentFile openFile(String name) throws IOException {
+        return SegmentFile.open(name, environment.disk().openFile(name));
+    }
+
+    RangeStore loadStore(RangeImage image, List<SegmentFile> imageFiles) throws IOException {
+        return imageFiles.isEmpty()
+                ? RangeStore.create(environment.nativeHeap(), image.getStoreInterval())
+                : createSource(imageFiles).loadStore(environment.nativeHeap(), image.getStoreInterval());
+    }
+
+    SegmentSource createSource(List<SegmentFile> imageFiles) {
+        return new SegmentSource(imageFiles, this::reportDamage);
+    }
+
+    void reportDamage(CorruptSegmentException damage) {
+        environment.loop().execute(() -> damageListener.accept(damage));
     }
 
     /** Returns a random name, which stays unique across restarts and emptied disks. */
@@ -49,15 +91,15 @@ final class SegmentFiles {
     }
 
     long getTotalBytes() {
-        return files.values().stream()
-                .mapToLong(file -> file.getContent().byteSize())
-                .sum();
+        return files.values().stream().mapToLong(SegmentFile::getByteCount).sum();
     }
 
     void retainFiles(List<SegmentFile> retained) {
         for (SegmentFile file : retained) {
             retainFile(file.getName());
-            files.put(file.getName(), file);
+            if (files.putIfAbsent(file.getName(), file) == null) {
+                file.retain();
+            }
         }
     }
 
@@ -66,11 +108,16 @@ final class SegmentFiles {
     }
 
     void releaseFiles(List<SegmentFile> released, boolean isDamaged) {
-        for (SegmentFile file : released) {
-            String name = file.getName();
-            if (referenceCounts.compute(name, (_, count) -> count == null || count == 1 ? null : count - 1) == null) {
-                files.remove(name);
-                removeFile(name, isDamaged);
+        released.forEach(file -> releaseFile(file.getName(), isDamaged));
+    }
+
+    void releaseFile(String name, boolean isDamaged) {
+        if (referenceCounts.compute(name, (_, count) -> count == null || count == 1 ? null : count - 1) == null) {
+            SegmentFile file = files.remove(name);
+            removeFile(name, isDamaged);
+            if (file != null) {
+                // Closing a deleted file frees its blocks, which takes too long for the loop.
+                environment.workers().execute(Priority.BACKGROUND, file::release);
             }
         }
     }

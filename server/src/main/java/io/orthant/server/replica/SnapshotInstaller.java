@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import java.util.List;
@@ -42,7 +43,7 @@ final class SnapshotInstaller {
     /** Tells {@code callback} whether the files of {@code state} are in use now. */
     void installSnapshot(SnapshotOffer offer, RangeState state, Consumer<Boolean> callback) {
         RangeDescriptor descriptor = offer.image().descriptor();
-        List<SegmentFile> files = state.getStore().getFiles();
+        List<SegmentFile> files = SegmentSource.listFiles(state.getStore());
         RangeImage image = offer.image().withFiles(files);
         Replica existing = host.findReplica(descriptor.getRangeId());
         if (existing == null) {

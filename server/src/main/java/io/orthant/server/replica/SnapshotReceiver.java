@@ -1,6 +1,6 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.server.replica.RangeImage.StoredFile;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
@@ -74,6 +74,7 @@ final class SnapshotReceiver {
     /** The loop and one worker task at a time take turns with its fields. */
     private final class Transfer {
         final long transferId = environment.random().nextLong();
+        private final SegmentFiles segmentFiles = host.getStore().getSegmentFiles();
         private final String senderNodeId;
         private final SnapshotOffer offer;
         private final long rangeId;
@@ -89,17 +90,14 @@ final class SnapshotReceiver {
             this.senderNodeId = senderNodeId;
             this.offer = offer;
             rangeId = offer.image().descriptor().getRangeId();
-            offer.image()
-                    .files()
-                    .forEach(_ ->
-                            localNames.add(host.getStore().getSegmentFiles().createName(rangeId)));
+            offer.image().files().forEach(_ -> localNames.add(segmentFiles.createName(rangeId)));
         }
 
         void advance() {
             if (state != null) {
                 installer.installSnapshot(offer, state, this::finish);
             } else if (files.size() == localNames.size()) {
-                runOnWorker(() -> state = RangeState.open(offer.image(), files));
+                runOnWorker(() -> state = new RangeState(offer.image(), segmentFiles.loadStore(offer.image(), files)));
             } else {
                 request = new ChunkRequest(transferId, getCurrentFile().name(), offset);
                 long delayNanos =
@@ -149,7 +147,7 @@ final class SnapshotReceiver {
             if (offset >= getCurrentFile().size()) {
                 file.sync();
                 closeOutput();
-                files.add(SegmentFile.open(name, environment.disk().mapFile(name)));
+                files.add(segmentFiles.openFile(name));
                 offset = 0;
             }
         }
@@ -177,15 +175,19 @@ final class SnapshotReceiver {
 
         private void finish(boolean isInstalled) {
             transfers.remove(rangeId);
+            files.forEach(SegmentFile::release);
             if (isInstalled) {
                 return;
+            }
+            if (state != null) {
+                state.getStore().close();
             }
             try {
                 closeOutput();
             } catch (IOException e) {
                 LOGGER.warn("Cannot close a snapshot file of range {}: {}", rangeId, e.toString());
             }
-            localNames.forEach(name -> host.getStore().getSegmentFiles().removeFile(name, false));
+            localNames.forEach(name -> segmentFiles.removeFile(name, false));
         }
     }
 }

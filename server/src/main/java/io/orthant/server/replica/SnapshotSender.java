@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.bitmap.segment.CorruptSegmentException;
+import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.raft.Leader;
 import io.orthant.raft.Member;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
@@ -9,11 +10,10 @@ import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.transport.Transport;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -39,20 +39,27 @@ final class SnapshotSender {
 
     private final Environment environment;
     private final Transport transport;
+    private final SegmentFiles segmentFiles;
     private final Checkpointer checkpointer;
     private final Map<String, Pin> pins = new HashMap<>();
     private final Map<Recipient, Long> offerNanos = new HashMap<>();
     private final Map<Long, Set<Member>> waitingForImage = new HashMap<>();
 
-    SnapshotSender(Environment environment, Transport transport, Checkpointer checkpointer) {
+    SnapshotSender(Environment environment, Transport transport, SegmentFiles segmentFiles, Checkpointer checkpointer) {
         this.environment = environment;
         this.transport = transport;
+        this.segmentFiles = segmentFiles;
         this.checkpointer = checkpointer;
     }
 
     void tick(Collection<Replica> replicas) {
         long nowNanos = environment.loop().getNanoTime();
-        pins.values().removeIf(pin -> nowNanos - pin.usedNanos() > PIN_NANOS);
+        for (Pin pin : List.copyOf(pins.values())) {
+            if (nowNanos - pin.usedNanos() > PIN_NANOS) {
+                pins.remove(pin.file().getName());
+                environment.workers().execute(Priority.BACKGROUND, pin.file()::release);
+            }
+        }
         offerNanos.values().removeIf(nanos -> nowNanos - nanos > OFFER_INTERVAL_NANOS);
         for (Replica replica : replicas) {
             Leader leader = replica.getRaft().getLeaderRole();
@@ -92,19 +99,30 @@ final class SnapshotSender {
     void handleChunkRequest(String nodeId, ChunkRequest request) {
         Pin pin = pins.get(request.fileName());
         long offset = request.offset();
-        if (pin == null || offset < 0 || offset > pin.file().getContent().byteSize()) {
+        if (pin == null || offset < 0 || offset > pin.file().getByteCount()) {
             sendChunk(nodeId, request, null);
             return;
         }
         // The receiver fetches the files one after another, so a request keeps those of the same range alive too.
         long nowNanos = environment.loop().getNanoTime();
         pins.replaceAll((_, other) -> other.usedNanos() == pin.usedNanos() ? new Pin(other.file(), nowNanos) : other);
-        MemorySegment content = pin.file().getContent();
+        pin.file().retain();
         environment.workers().execute(Priority.BULK, () -> {
-            byte[] bytes = content.asSlice(offset, Math.min(CHUNK_BYTES, content.byteSize() - offset))
-                    .toArray(ValueLayout.JAVA_BYTE);
+            byte[] bytes = readChunk(pin.file(), offset);
             environment.loop().execute(() -> sendChunk(nodeId, request, bytes));
         });
+    }
+
+    /** Releases {@code file}. Returns null if it is damaged. */
+    private byte @Nullable [] readChunk(SegmentFile file, long offset) {
+        try {
+            return file.readBytes(offset, CHUNK_BYTES);
+        } catch (CorruptSegmentException e) {
+            segmentFiles.reportDamage(e);
+            return null;
+        } finally {
+            file.release();
+        }
     }
 
     private void sendOffer(Replica replica, RangeImage image, Member member) {
@@ -112,7 +130,11 @@ final class SnapshotSender {
         if (offerNanos.putIfAbsent(new Recipient(replica.getRangeId(), member), nowNanos) != null) {
             return;
         }
-        replica.getPersistence().getFiles().forEach(file -> pins.put(file.getName(), new Pin(file, nowNanos)));
+        for (SegmentFile file : replica.getPersistence().getFiles()) {
+            if (pins.put(file.getName(), new Pin(file, nowNanos)) == null) {
+                file.retain();
+            }
+        }
         transport.send(
                 member.nodeId(),
                 Transport.Lane.BULK,

@@ -1,8 +1,6 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.storage.CorruptSegmentException;
-import io.orthant.bitmap.storage.SegmentFile;
 import io.orthant.raft.HardState;
 import io.orthant.raft.LogWrite;
 import io.orthant.raft.RaftLog;
@@ -13,26 +11,28 @@ import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.LogRecords.ReplicaWrite;
 import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.runtime.Disk;
-import io.orthant.server.runtime.UnreadableFileException;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.wal.CorruptLogException;
 import io.orthant.server.wal.LogCondition;
 import io.orthant.server.wal.LogReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rebuilds a node's replicas from its log and verifies their files at start-up. It blocks. */
+/** Rebuilds a node's replicas from its log and their files at start-up, and removes the files that none needs. */
 final class StoreLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreLoader.class);
 
@@ -48,6 +48,9 @@ final class StoreLoader {
         @Nullable
         RangeState state;
 
+        @Nullable
+        String damage;
+
         StoredReplica(ReplicaImage stored) {
             replicaId = stored.replicaId();
             image = stored.image();
@@ -58,6 +61,16 @@ final class StoreLoader {
 
         boolean isOnlyVoter() {
             return log.getLatestConfiguration().isOnlyVoter(replicaId);
+        }
+
+        boolean needsRebuild() {
+            return state == null && !isOnlyVoter();
+        }
+
+        void closeStore() {
+            if (state != null) {
+                state.getStore().close();
+            }
         }
 
         ReplicaImage toRecord() {
@@ -93,53 +106,113 @@ final class StoreLoader {
         }
     }
 
+    private interface Step {
+        StoredNode run() throws IOException;
+    }
+
     private final Disk disk;
+    private final String nodeId;
     private final Map<Long, StoredReplica> replicas = new TreeMap<>();
     private final Map<String, Long> peerPositions = new TreeMap<>();
-    private final Map<String, SegmentFile> openFiles = new HashMap<>();
     private @Nullable NodeImage nodeImage;
     private @Nullable SoleWitness soleWitness;
 
-    private StoreLoader(Disk disk) {
-        this.disk = disk;
+    private StoreLoader(Environment environment) {
+        disk = environment.disk();
+        nodeId = environment.nodeId();
     }
 
-    static StoredNode loadStore(Disk disk, String nodeId) throws IOException {
-        try {
-            return new StoreLoader(disk).loadNode(nodeId, false);
-        } catch (CorruptLogException e) {
-            LOGGER.error(
-                    "{}; moving all data files aside and rebuilding the replicas from their peers", e.getMessage());
-            StoreLoader loader = new StoreLoader(disk);
-            // Oldest first: a crash in between leaves a log that still fails the check.
-            for (String name : LogReader.listFiles(disk)) {
-                loader.quarantineLogFile(name);
+    /** Runs {@code callback} on the loop. A failure other than damage stops the node. */
+    static void loadStore(Environment environment, SegmentFiles segmentFiles, Consumer<StoredNode> callback) {
+        runStep(
+                environment,
+                () -> readLogOrQuarantineIt(environment),
+                node -> new ReplicaLoader(environment, segmentFiles)
+                        .loadReplicas(
+                                node, () -> runStep(environment, () -> handleDamage(environment, node), callback)));
+    }
+
+    static UncheckedIOException createStartError(IOException cause) {
+        return new UncheckedIOException("cannot open the data directory: " + cause.getMessage(), cause);
+    }
+
+    private static void runStep(Environment environment, Step step, Consumer<StoredNode> callback) {
+        environment.workers().execute(Priority.BACKGROUND, () -> {
+            try {
+                StoredNode node = step.run();
+                environment.loop().execute(() -> callback.accept(node));
+            } catch (IOException e) {
+                throw createStartError(e);
             }
-            return loader.loadNode(nodeId, true);
+        });
+    }
+
+    private static StoredNode readLogOrQuarantineIt(Environment environment) throws IOException {
+        try {
+            return new StoreLoader(environment).readNode(false);
+        } catch (CorruptLogException e) {
+            return quarantineLog(environment, String.valueOf(e.getMessage()));
         }
     }
 
-    private StoredNode loadNode(String nodeId, boolean isLogQuarantined) throws IOException {
+    private static StoredNode quarantineLog(Environment environment, String reason) throws IOException {
+        LOGGER.error("{}; moving all data files aside and rebuilding the replicas from their peers", reason);
+        StoreLoader loader = new StoreLoader(environment);
+        // Oldest first: a crash in between leaves a log that still fails the check.
+        for (String name : LogReader.listFiles(environment.disk())) {
+            loader.quarantineLogFile(name);
+        }
+        return loader.readNode(true);
+    }
+
+    private static StoredNode handleDamage(Environment environment, StoredNode node) throws IOException {
+        Disk disk = environment.disk();
+        for (StoredReplica replica : node.replicas()) {
+            IdInterval interval = replica.image.descriptor().interval();
+            if (replica.state != null) {
+                continue;
+            }
+            if (!replica.isOnlyVoter()) {
+                LOGGER.error("The replica of range {} is damaged and will be rebuilt: {}", interval, replica.damage);
+            } else if (node.log().condition() == LogCondition.LOST_END) {
+                // The lost batches may have added voters.
+                node.replicas().forEach(StoredReplica::closeStore);
+                return quarantineLog(
+                        environment, "the log has lost its end, and the rest needs a damaged file: " + replica.damage);
+            } else {
+                LOGGER.error(
+                        "The replica of range {} is damaged: {}; {}", interval, replica.damage, ONLY_REPLICA_NOTICE);
+            }
+        }
+        List<String> damagedNames = new ArrayList<>(disk.listFiles(SegmentFiles.PREFIX));
+        damagedNames.retainAll(listFileNames(node.replicas(), StoredReplica::needsRebuild));
+        damagedNames.removeAll(listFileNames(node.replicas(), replica -> !replica.needsRebuild()));
+        for (String name : damagedNames) {
+            quarantineFile(disk, name);
+        }
+        return node;
+    }
+
+    private static Set<String> listFileNames(Collection<StoredReplica> replicas, Predicate<StoredReplica> filter) {
+        return replicas.stream()
+                .filter(filter)
+                .flatMap(replica -> replica.image.files().stream())
+                .map(RangeImage.StoredFile::name)
+                .collect(Collectors.toSet());
+    }
+
+    private StoredNode readNode(boolean isLogQuarantined) throws IOException {
         LogReader.Content log = replayLog();
-        boolean hasLostEnd = log.condition() == LogCondition.LOST_END;
         NodeImage image = nodeImage;
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
         }
-        Set<String> keptNames = new HashSet<>();
-        Set<String> damagedNames = new HashSet<>();
-        for (StoredReplica replica : replicas.values()) {
-            replica.state = openState(replica, hasLostEnd);
-            replica.image
-                    .files()
-                    .forEach(file -> (replica.state == null && !replica.isOnlyVoter() ? damagedNames : keptNames)
-                            .add(file.name()));
-        }
-        for (String name : disk.listFiles(SegmentFiles.PREFIX)) {
-            // Such files may be the last copy if the other replicas are lost too.
-            if (image == null || (!keptNames.contains(name) && (hasLostEnd || damagedNames.contains(name)))) {
-                quarantineFile(name);
-            } else if (!keptNames.contains(name)) {
+        List<String> unusedNames = new ArrayList<>(disk.listFiles(SegmentFiles.PREFIX));
+        unusedNames.removeAll(listFileNames(replicas.values(), _ -> true));
+        for (String name : unusedNames) {
+            if (image == null || log.condition() == LogCondition.LOST_END) {
+                quarantineFile(disk, name);
+            } else {
                 disk.deleteFile(name);
             }
         }
@@ -168,7 +241,8 @@ final class StoreLoader {
         }
     }
 
-    private void quarantineFile(String name) throws IOException {
+    /** Such a file may be the last copy if the other replicas are lost too. */
+    private static void quarantineFile(Disk disk, String name) throws IOException {
         disk.renameFile(name, SegmentFiles.QUARANTINE_PREFIX + name);
     }
 
@@ -203,33 +277,5 @@ final class StoreLoader {
             }
             default -> throw new IllegalStateException("unexpected log record " + logRecord.getClass());
         }
-    }
-
-    private @Nullable RangeState openState(StoredReplica replica, boolean hasLostEnd) throws IOException {
-        List<SegmentFile> files = new ArrayList<>();
-        for (RangeImage.StoredFile stored : replica.image.files()) {
-            try {
-                SegmentFile file = openFiles.get(stored.name());
-                if (file == null) {
-                    file = SegmentFile.open(stored.name(), disk.mapFile(stored.name()));
-                    openFiles.put(stored.name(), file);
-                }
-                files.add(file);
-            } catch (CorruptSegmentException | NoSuchFileException | UnreadableFileException e) {
-                IdInterval interval = replica.image.descriptor().interval();
-                if (replica.isOnlyVoter()) {
-                    if (hasLostEnd) {
-                        // The lost batches may have added voters.
-                        throw new CorruptLogException("the log has lost its end, and the rest needs " + stored.name());
-                    }
-                    LOGGER.error(
-                            "The replica of range {} is damaged: {}; {}", interval, e.toString(), ONLY_REPLICA_NOTICE);
-                    return null;
-                }
-                LOGGER.error("The replica of range {} is damaged and will be rebuilt: {}", interval, e.toString());
-                return null;
-            }
-        }
-        return RangeState.open(replica.image, files);
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.orthant.bitmap.segment.InputFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -28,10 +29,7 @@ import java.util.stream.Stream;
 public final class DirectoryDisk implements Disk, Closeable {
     private static final String LOCK_FILE = ".lock";
 
-    /**
-     * The JDK copies a heap buffer into a direct one of equal size, which it then caches per thread. Writes of this size
-     * still let the page cache use huge pages.
-     */
+    /** The JDK copies a heap buffer into a direct one of equal size, which it then caches per thread. */
     private static final int MAX_WRITE_BYTES = 2 << 20;
 
     /** A buffer holds less than 2 GiB. */
@@ -43,13 +41,14 @@ public final class DirectoryDisk implements Disk, Closeable {
     /** An fsync that does not grow the file needs no journal commit and is 1.7x faster (journal/shared-log.md). */
     private static final int PREALLOCATION_BYTES = 1 << 20;
 
+    private static final int PAGE_BYTES = 4096;
+
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second opener must not get that far. */
     private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     private final Path directory;
     private final FileStore fileStore;
     private final FileChannel lockChannel;
-    private final MappingTracker mappings = new MappingTracker();
 
     /** Files whose fsync failed at the start. The page cache may hold bytes of them that the disk lacks. */
     private final Map<String, IOException> syncFailures = new ConcurrentHashMap<>();
@@ -113,12 +112,8 @@ public final class DirectoryDisk implements Disk, Closeable {
     }
 
     @Override
-    public MemorySegment mapFile(String name) throws IOException {
-        try (FileChannel channel = FileChannel.open(resolveSyncedFile(name), READ)) {
-            MemorySegment segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-            mappings.addMapping(name, segment);
-            return segment;
-        }
+    public InputFile openFile(String name) throws IOException {
+        return new ChannelInputFile(FileChannel.open(resolveSyncedFile(name), READ));
     }
 
     @Override
@@ -153,7 +148,6 @@ public final class DirectoryDisk implements Disk, Closeable {
     @Override
     public void renameFile(String name, String newName) throws IOException {
         Files.move(resolveName(name), resolveName(newName), StandardCopyOption.ATOMIC_MOVE);
-        mappings.recordRename(name, newName);
         syncFailures.remove(newName);
         PrivateFiles.syncPath(directory);
     }
@@ -161,7 +155,6 @@ public final class DirectoryDisk implements Disk, Closeable {
     @Override
     public void deleteFile(String name) throws IOException {
         Files.deleteIfExists(resolveName(name));
-        mappings.recordDeletion(name);
         syncFailures.remove(name);
     }
 
@@ -174,18 +167,6 @@ public final class DirectoryDisk implements Disk, Closeable {
     @Override
     public long getFreeBytes() throws IOException {
         return fileStore.getUsableSpace();
-    }
-
-    /** Returns the size of the deleted files that are still mapped. */
-    public long getDeletedMappedBytes() {
-        return mappings.getDeletedBytes();
-    }
-
-    /** Requests a garbage collection if deleted files hold much space. Needs {@code -XX:+ExplicitGCInvokesConcurrent}. */
-    public void releaseDeletedFiles() throws IOException {
-        if (mappings.claimCollection(getFreeBytes())) {
-            System.gc();
-        }
     }
 
     @Override
@@ -228,7 +209,7 @@ public final class DirectoryDisk implements Disk, Closeable {
         private boolean isNameSynced;
 
         SequentialFile(String name, boolean isPreallocated) throws IOException {
-            // Truncating instead would make an existing mapping fault.
+            // Truncating instead would change the file under its readers.
             deleteFile(name);
             channel = PrivateFiles.openFile(resolveName(name), CREATE_NEW, WRITE);
             this.isPreallocated = isPreallocated;
@@ -249,7 +230,7 @@ public final class DirectoryDisk implements Disk, Closeable {
             position += byteCount;
             // Large writes would pay for the zeros without reusing them.
             if (isPreallocated && position > allocatedBytes && byteCount < PREALLOCATION_BYTES / 8) {
-                allocatedBytes = position + channel.write(ByteBuffer.allocate(PREALLOCATION_BYTES), position);
+                preallocatePages();
             }
             return byteCount;
         }
@@ -278,6 +259,14 @@ public final class DirectoryDisk implements Disk, Closeable {
         @Override
         public void close() throws IOException {
             channel.close();
+        }
+
+        /** One large write would create a large folio, which each append would dirty whole (journal/verified-reads.md). */
+        private void preallocatePages() throws IOException {
+            ByteBuffer zeros = ByteBuffer.allocate(PAGE_BYTES);
+            for (allocatedBytes = position; allocatedBytes < position + PREALLOCATION_BYTES; ) {
+                allocatedBytes += channel.write(zeros.clear(), allocatedBytes);
+            }
         }
 
         /** Calls {@code fdatasync}, which also persists the file's size. */

@@ -1,5 +1,6 @@
 package io.orthant.server.runtime;
 
+import io.orthant.bitmap.segment.InputFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -32,8 +33,8 @@ public interface Disk {
         return createFile(name);
     }
 
-    /** Maps a complete file into native memory. The mapping stays valid while reachable, also after a deletion. */
-    MemorySegment mapFile(String name) throws IOException;
+    /** Opens a complete file for reading at any offset. */
+    InputFile openFile(String name) throws IOException;
 
     /** Returns the content of a small file, or null if it does not exist. */
     default byte @Nullable [] readFile(String name) throws IOException {
@@ -47,7 +48,7 @@ public interface Disk {
     /**
      * Reads a whole file into {@code arena}.
      *
-     * @throws UnreadableFileException after an I/O error, which a mapping would raise as SIGBUS
+     * @throws UnreadableFileException after an I/O error
      */
     MemorySegment readFile(String name, Arena arena) throws IOException;
 

@@ -1,6 +1,7 @@
 package io.orthant.server.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.bitmap.memory.NativeHeap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -9,6 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random only for the event loop
  * @param heapBytes the heap limit, from which components derive their memory budgets
+ * @param nativeHeap holds the tags and ID dictionaries of all replicas
  * @param fatalErrorHandler stops the node at once, as a crash would
  */
 public record Environment(
@@ -20,4 +22,5 @@ public record Environment(
         RandomGenerator random,
         MeterRegistry metrics,
         long heapBytes,
+        NativeHeap nativeHeap,
         Consumer<Throwable> fatalErrorHandler) {}

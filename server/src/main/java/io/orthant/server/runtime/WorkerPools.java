@@ -30,6 +30,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
     private static final long BULK_POLL_NANOS = 250_000;
 
     private final Map<Priority, ThreadPoolExecutor> pools = new EnumMap<>(Priority.class);
+    private final Map<Priority, QueryScheduler> schedulers = new EnumMap<>(Priority.class);
     private final int parallelism;
     private final WorkerPinning pinning;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -75,6 +76,17 @@ public final class WorkerPools implements Workers, AutoCloseable {
     @Override
     public void runOnOwnCpu(Runnable task) {
         pinning.runPinned(task);
+    }
+
+    @Override
+    public synchronized QueryScheduler getQueryScheduler(Priority priority) {
+        return schedulers.computeIfAbsent(
+                priority,
+                _ -> new QueryScheduler(
+                        task -> execute(priority, task),
+                        getParallelism(),
+                        System::nanoTime,
+                        Runtime.getRuntime().maxMemory()));
     }
 
     @Override

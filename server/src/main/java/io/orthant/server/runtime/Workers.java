@@ -18,6 +18,9 @@ public interface Workers {
     /** Runs {@code task} on a worker, and stops the node if it throws. Any thread may call it. */
     void execute(Priority priority, Runnable task);
 
+    /** Returns the scheduler of the queries with {@code priority}: {@code INTERACTIVE} or {@code BULK}. */
+    QueryScheduler getQueryScheduler(Priority priority);
+
     /** Runs a long {@code task} on the calling {@code INTERACTIVE} worker, if possible on a CPU without another one. */
     default void runOnOwnCpu(Runnable task) {
         task.run();

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.segment.CheckpointWriter;
+import io.orthant.bitmap.segment.CorruptSegmentException;
+import io.orthant.bitmap.segment.PurgeState;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.Checkpoint;
-import io.orthant.bitmap.storage.CorruptSegmentException;
 import io.orthant.bitmap.storage.RangeStore;
-import io.orthant.bitmap.storage.SegmentFile;
+import io.orthant.server.runtime.DirectoryDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,26 +81,36 @@ class BackupFormatTest {
 
     @Test
     void refusesToBackUpADamagedSegmentFile(@TempDir Path root) throws IOException {
-        RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
+        NativeHeap heap = new NativeHeap(0);
+        RangeStore store = RangeStore.create(heap, IdInterval.ALL);
         IdSet evenIds =
                 IdSet.of(LongStream.range(0, 30_000).map(index -> 2 * index).toArray());
         store.apply(new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, "a", evenIds)
                 .build());
-        Checkpoint checkpoint = store.beginCheckpoint(true);
+        Checkpoint checkpoint = store.beginCheckpoint(false);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        checkpoint.writeTo(Channels.newChannel(bytes));
-        SegmentFile segment = SegmentFile.open("segment-0", MemorySegment.ofArray(bytes.toByteArray()));
-        store.finishCheckpoint(checkpoint, segment);
+        new CheckpointWriter(checkpoint, new PurgeState(0, false), Channels.newChannel(bytes)).writeFile(List.of(), 0);
+        DirectoryDisk disk = DirectoryDisk.open(root.resolve("data"));
+        Path path = Files.write(root.resolve("data/segment-0"), bytes.toByteArray());
+        SegmentFile segment = SegmentFile.open("segment-0", disk.openFile("segment-0"));
+        store.finishCheckpoint(checkpoint, new SegmentSource(List.of(segment), _ -> {}));
+        segment.release();
+        store.evictTags(Long.MAX_VALUE);
         BackupDirectory backup = new BackupDirectory(root, "a");
         backup.createDirectory();
         RangeFile.writeFile(backup, "intact", store.getVersion(), IdInterval.ALL, _ -> {});
 
         // The offset lies inside the tag's bitset, so the file's structure stays valid.
-        segment.getContent().set(ValueLayout.JAVA_BYTE, 1000, (byte) 0);
+        byte[] damaged = bytes.toByteArray();
+        damaged[1000] ^= 1;
+        Files.write(path, damaged);
 
         assertThatThrownBy(() -> RangeFile.writeFile(backup, "damaged", store.getVersion(), IdInterval.ALL, _ -> {}))
-                .isInstanceOf(CorruptSegmentException.class);
+                .hasCauseInstanceOf(CorruptSegmentException.class);
+        store.close();
+        heap.close();
+        disk.close();
     }
 
     @Test

@@ -137,6 +137,20 @@ class HttpServerTest {
     }
 
     @Test
+    void stalledBodiesReserveNoMemory() throws IOException {
+        String headers = " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " + BUDGET_BYTES + "\r\n\r\n  ";
+        try (Socket json = sendText("POST /v1/echo" + headers);
+                Socket upload = sendText("POST /v1/upload" + headers)) {
+            for (Socket socket : List.of(json, upload)) {
+                assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+            }
+            assertThat(budget.getReservedBytes()).isZero();
+            assertThat(exchange(formatPost("/echo", CLOSE, " ".repeat(BUDGET_BYTES))))
+                    .startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
     void refusesBodyPastLimitWithOrWithoutLength() throws IOException {
         assertThat(exchange("POST /v1/echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
                 .startsWith("HTTP/1.1 413")

@@ -183,7 +183,7 @@ class ImportReadersTest {
         writer.finish();
         Map<String, Set<Long>> tags = new HashMap<>();
 
-        new RoaringImportReader(openContent(bytes.toByteArray()), batch -> applyBatch(batch, tags))
+        new RoaringImportReader(openContent(bytes.toByteArray()), IdScheme.INTEGER, batch -> applyBatch(batch, tags))
                 .readBitmap("a", true);
 
         assertThat(tags.get("a"))
@@ -197,7 +197,8 @@ class ImportReadersTest {
         List<Long> userIds = new ArrayList<>();
         TableImportReader.readUserIds(
                 openContent("Erasure\nUser ID;request_type\n\"7\";delete\n9.0;Deletion\n".getBytes(UTF_8)),
-                userIds::add);
+                IdScheme.INTEGER,
+                ids -> ids.forEach(userIds::add));
         assertThat(userIds).containsExactly(7L, 9L);
     }
 
@@ -210,7 +211,8 @@ class ImportReadersTest {
                 "user_id,request_type\n1,delete\n2,access\n"
             })
     void refusesUserIdsFromAnAmbiguousTable(String text) {
-        assertThatThrownBy(() -> TableImportReader.readUserIds(openContent(text.getBytes(UTF_8)), _ -> {}))
+        assertThatThrownBy(() ->
+                        TableImportReader.readUserIds(openContent(text.getBytes(UTF_8)), IdScheme.INTEGER, _ -> {}))
                 .isInstanceOf(InvalidImportException.class);
     }
 
@@ -282,7 +284,14 @@ class ImportReadersTest {
         int rowCount = 300_000;
         byte[] bytes = "user_id\n".concat("7\n".repeat(rowCount)).getBytes(UTF_8);
         List<ImportBatch> batches = new ArrayList<>();
-        new TableImportReader(openContent(bytes), "a", TableUsage.CSV_IMPORT, Runnable::run, 400_000, batches::add)
+        new TableImportReader(
+                        openContent(bytes),
+                        "a",
+                        TableUsage.CSV_IMPORT,
+                        IdScheme.INTEGER,
+                        Runnable::run,
+                        400_000,
+                        batches::add)
                 .readRows();
 
         assertThat(batches).extracting(ImportBatch::submittedCount).containsExactly(131_072L, 68_928L, 100_000L);
@@ -379,6 +388,7 @@ class ImportReadersTest {
                         openContent(bytes),
                         tag,
                         TableUsage.CSV_IMPORT,
+                        IdScheme.INTEGER,
                         ForkJoinPool.commonPool(),
                         blockBytes,
                         batch -> applyBatch(batch, tags))
@@ -388,7 +398,7 @@ class ImportReadersTest {
 
     private static Map<String, Set<Long>> readBundle(byte[] bytes) throws IOException {
         Map<String, Set<Long>> tags = new HashMap<>();
-        new RoaringImportReader(openContent(bytes), batch -> applyBatch(batch, tags)).readBundle();
+        new RoaringImportReader(openContent(bytes), IdScheme.INTEGER, batch -> applyBatch(batch, tags)).readBundle();
         return tags;
     }
 

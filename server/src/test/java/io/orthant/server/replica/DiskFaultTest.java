@@ -81,6 +81,8 @@ class DiskFaultTest extends ReplicaHostFixture {
         assertThat(getDamageCount("n1")).isOne();
 
         stopNode("n1");
+        // The start has deleted the files that the power loss left without an image.
+        contents.keySet().retainAll(disk.listFiles());
         contents.forEach(disk::setContent);
         startNode("n1");
         awaitCount(0, 1000, "n1");
@@ -267,24 +269,5 @@ class DiskFaultTest extends ReplicaHostFixture {
         assertThat(hosts.get(nodeId).findReplica(0).attest())
                 .as("attestation of %s", nodeId)
                 .isNull();
-    }
-
-    private SimulatedDisk getDisk(String nodeId) {
-        return machines.get(nodeId).getDisk();
-    }
-
-    private List<String> listFiles(String nodeId, String prefix) {
-        return getDisk(nodeId).listFiles().stream()
-                .filter(name -> name.startsWith(prefix))
-                .toList();
-    }
-
-    private double getDamageCount(String nodeId) {
-        return processes
-                .get(nodeId)
-                .getEnvironment()
-                .metrics()
-                .counter("orthant.replica.damaged")
-                .count();
     }
 }

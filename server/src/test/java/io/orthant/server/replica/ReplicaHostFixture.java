@@ -202,4 +202,23 @@ abstract class ReplicaHostFixture {
                     TIMEOUT);
         }
     }
+
+    SimulatedDisk getDisk(String nodeId) {
+        return machines.get(nodeId).getDisk();
+    }
+
+    List<String> listFiles(String nodeId, String prefix) {
+        return getDisk(nodeId).listFiles().stream()
+                .filter(name -> name.startsWith(prefix))
+                .toList();
+    }
+
+    double getDamageCount(String nodeId) {
+        return processes
+                .get(nodeId)
+                .getEnvironment()
+                .metrics()
+                .counter("orthant.replica.damaged")
+                .count();
+    }
 }

@@ -426,8 +426,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         assertThat(propose(0, createWrite(IdInterval.ALL, 1, UpdateBatch.Kind.ADD, userIds)))
                 .isEqualTo(Outcome.DONE);
         Replica replica = hosts.get("n1").findReplica(0);
-        assertThat(replica.getStatus().storedBytes())
-                .isBetween(1L, replica.getApplier().getDeltaBytes() / 5);
+        assertThat(replica.getStatus().storedBytes()).isBetween(1L, (long) Long.BYTES * userIds.length);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -15,14 +16,14 @@ import org.junit.jupiter.api.Test;
 class TagStagerTest {
     private static final TagOperation SAVE = TagOperation.Save.parse("saved", "ALL");
 
-    private final RangeStore store = RangeStore.open(IdInterval.ALL, List.of());
+    private final RangeStore store = RangeStore.create(new NativeHeap(Long.MAX_VALUE), IdInterval.ALL);
     private final TagStager stager = new TagStager(TagVersions.EMPTY, store);
 
     @Test
     void saveMakesNoCompactionDue() {
         applyOperation(1, SAVE);
         assertThat(store.getVersion().hasTag("saved")).isTrue();
-        assertThat(store.needsCompaction()).isFalse();
+        assertThat(store.hasUnsavedDrops()).isFalse();
     }
 
     @Test

@@ -3,13 +3,15 @@ package io.orthant.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.bitmap.segment.InputFile;
+import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,15 +44,19 @@ class DirectoryDiskTest {
     }
 
     @Test
-    void keepsAMappingValidAfterItsFileIsReplaced() throws IOException {
+    void keepsAnOpenFileReadableAfterItIsReplaced() throws IOException {
         byte[] content = new byte[9_000_001];
         new SplittableRandom(1).nextBytes(content);
         try (DirectoryDisk disk = DirectoryDisk.open(directory)) {
             disk.replaceFile("segment", content);
-            MemorySegment mapping = disk.mapFile("segment");
-            disk.createFile("segment").close();
-            assertThat(disk.getDeletedMappedBytes()).isEqualTo(content.length);
-            assertThat(mapping.mismatch(MemorySegment.ofArray(content))).isEqualTo(-1);
+            try (InputFile input = disk.openFile("segment")) {
+                disk.createFile("segment").close();
+                byte[] actual = new byte[content.length];
+                input.readBytes(0, actual, actual.length);
+                assertThat(Arrays.mismatch(actual, content)).isEqualTo(-1);
+                assertThatThrownBy(() -> input.readBytes(1, actual, actual.length))
+                        .isInstanceOf(EOFException.class);
+            }
         }
     }
 

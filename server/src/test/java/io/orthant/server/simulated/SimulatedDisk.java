@@ -1,5 +1,6 @@
 package io.orthant.server.simulated;
 
+import io.orthant.bitmap.segment.InputFile;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.UnreadableFileException;
 import java.io.IOException;
@@ -10,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -68,6 +71,7 @@ public final class SimulatedDisk {
     private final SplittableRandom random;
     private final TreeMap<String, Inode> files = new TreeMap<>();
     private final TreeMap<String, Inode> durableFiles = new TreeMap<>();
+    private final Set<InputFile> openInputFiles = new HashSet<>();
     private long nextIdentity;
     private long freeBytes = Long.MAX_VALUE / 2;
     private long syncLatencyNanos = 300_000;
@@ -158,7 +162,7 @@ public final class SimulatedDisk {
         files.get(name).isUnreadable = true;
     }
 
-    /** Flips one random bit of a nonempty file. Existing mappings keep the old content. */
+    /** Flips one random bit of a nonempty file. */
     public void flipBit(String name) {
         Inode inode = files.get(name);
         inode.bytes[random.nextInt(inode.size)] ^= (byte) (1 << random.nextInt(8));
@@ -243,7 +247,46 @@ public final class SimulatedDisk {
     Disk open(BooleanSupplier isProcessAlive, Runnable cutPower) {
         files.values().forEach(Inode::markSynced);
         syncDirectory();
+        openInputFiles.clear();
         return new OpenDisk(isProcessAlive, cutPower);
+    }
+
+    /** Returns how many files the latest process has open for reading. */
+    public int countOpenInputFiles() {
+        return openInputFiles.size();
+    }
+
+    private final class OpenInputFile implements InputFile {
+        private final Inode inode;
+        private boolean isClosed;
+
+        OpenInputFile(Inode inode) {
+            this.inode = inode;
+            openInputFiles.add(this);
+        }
+
+        @Override
+        public long getByteCount() {
+            return inode.size;
+        }
+
+        @Override
+        public void readBytes(long offset, byte[] target, int length) throws IOException {
+            if (isClosed) {
+                throw new IllegalStateException("a closed file is read");
+            }
+            if (inode.isUnreadable || offset + length > inode.size) {
+                throw new IOException(
+                        inode.isUnreadable ? "Input/output error" : "the file ends at offset " + inode.size);
+            }
+            System.arraycopy(inode.bytes, (int) offset, target, 0, length);
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            openInputFiles.remove(this);
+        }
     }
 
     private final class OpenDisk implements Disk {
@@ -270,11 +313,8 @@ public final class SimulatedDisk {
         }
 
         @Override
-        public MemorySegment mapFile(String name) throws IOException {
-            if (getInode(name).isUnreadable) {
-                throw new InternalError("SIGBUS in the mapping of " + name);
-            }
-            return readFile(name, Arena.ofAuto()).asReadOnly();
+        public InputFile openFile(String name) throws IOException {
+            return new OpenInputFile(getInode(name));
         }
 
         @Override

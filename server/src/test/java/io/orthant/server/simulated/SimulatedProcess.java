@@ -1,16 +1,23 @@
 package io.orthant.server.simulated;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.runtime.Workers;
+import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** One run of a node, from start to crash: its event loop, workers, open disk and transport. */
 public final class SimulatedProcess {
     /** A queued task waits up to this long, so that messages and timers can overtake it as on a real loop. */
     private static final long MAX_LOOP_DELAY_NANOS = 20_000;
+
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private final Simulation simulation;
     private final SimulatedMachine machine;
@@ -21,6 +28,7 @@ public final class SimulatedProcess {
     private long nanoTimeOffset;
     private boolean isAlive = true;
     private boolean isPaused;
+    private int runningEventCount;
 
     SimulatedProcess(Simulation simulation, SimulatedMachine machine, long heapBytes, MeterRegistry metrics) {
         this.simulation = simulation;
@@ -37,7 +45,10 @@ public final class SimulatedProcess {
                 random.split(),
                 metrics,
                 heapBytes,
+                new NativeHeap(Long.MAX_VALUE),
                 this::handleFatalError);
+        // A test may end without stopping its processes.
+        CLEANER.register(this, environment.nativeHeap()::close);
         transport = new SimulatedTransport(simulation.getNetwork(), machine, this);
     }
 
@@ -79,6 +90,7 @@ public final class SimulatedProcess {
     void stop() {
         isAlive = false;
         heldEvents.clear();
+        closeHeapIfStopped();
     }
 
     void runEvent(Simulation.Event event) {
@@ -90,10 +102,21 @@ public final class SimulatedProcess {
             return;
         }
         simulation.nameThread(machine.getNodeId());
+        runningEventCount++;
         try {
             event.runTask();
         } catch (RuntimeException | Error e) {
             handleFatalError(e);
+        } finally {
+            runningEventCount--;
+            closeHeapIfStopped();
+        }
+    }
+
+    /** A power cut stops the process in the middle of a task, which still uses the memory. */
+    private void closeHeapIfStopped() {
+        if (!isAlive && runningEventCount == 0) {
+            environment.nativeHeap().close();
         }
     }
 
@@ -139,6 +162,7 @@ public final class SimulatedProcess {
 
     /** Runs each task atomically after a random delay. Only {@code LOG} tasks keep their order. */
     private final class DelayedWorkers implements Workers {
+        private final Map<Priority, QueryScheduler> schedulers = new EnumMap<>(Priority.class);
         private long lastLogTaskTime;
 
         @Override
@@ -155,6 +179,17 @@ public final class SimulatedProcess {
                 case INTERACTIVE, WRITE, BULK -> time += delay;
             }
             simulation.scheduleAt(time, SimulatedProcess.this, task);
+        }
+
+        @Override
+        public QueryScheduler getQueryScheduler(Priority priority) {
+            return schedulers.computeIfAbsent(
+                    priority,
+                    _ -> new QueryScheduler(
+                            task -> execute(priority, task),
+                            getParallelism(),
+                            simulation::getNanoTime,
+                            environment.heapBytes()));
         }
 
         @Override

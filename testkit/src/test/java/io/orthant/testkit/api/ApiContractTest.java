@@ -70,7 +70,7 @@ class ApiContractTest {
                 .expectJson("{'count': 1}");
         api.post("/v1/count", "{'expression': 'a', 'from_id': 2, 'to_id': 2}").expectJson("{'count': 0}");
         api.post("/v1/count", "{'expression': 'a OR typo', 'allow_unknown_tags': true}")
-                .expectJson("{'count': 4}");
+                .expectJson("{'count': 4, 'unknown_tags': ['typo']}");
         api.post("/v1/counts", "{'expressions': ['ANY(age:*)', 'AT_LEAST(2, age:*, a)', 'NOT a AND “bought shoes”']}")
                 .expectJson("{'counts': [3, 3, 1]}");
         api.post("/v1/overlap", "{'expressions': ['a', '“bought shoes”']}").expectJson("{'counts': [[4, 2], [2, 3]]}");

@@ -1,6 +1,7 @@
 package io.orthant.testkit.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.client.Producer;
 import io.orthant.client.api.TagCount;
@@ -42,6 +43,28 @@ class DataCommandsTest {
                         Update.add("q:a", 1, 2, 70_000, Long.MAX_VALUE),
                         Update.add("q:b", 2, 3),
                         Update.add("=q()", 2)));
+    }
+
+    @Test
+    void countsTagRangesSamplesAndLongLists() throws IOException {
+        var client = cluster.getClient();
+        client.update(List.of(
+                Update.add("size:08", 42),
+                Update.add("size:9", 42, 70_000),
+                Update.add("size:10", 70_000),
+                Update.add("size:80", 3)));
+
+        assertThat(shell.runOrthant(
+                        "counts", "ANY(size:8 TO size:34)", "AT_LEAST(2, size:8 TO size:9)", "--format", "json"))
+                .isEqualTo("{\"counts\":[2,1]}\n");
+        assertThat(shell.runOrthant("counts", "ANY(size:11 TO size:79)", "--allow-unknown-tags", "--format", "json"))
+                .isEqualTo("{\"counts\":[0],\"unknown_tags\":[\"size:11 TO size:79\"]}\n");
+        assertThatThrownBy(() -> client.count("ANY(size:11 TO size:79)")).hasMessageContaining("no tag matches");
+        // The example of docs/expressions.md.
+        assertThat(client.saveTag("holdout", "size:9 AND SAMPLE(58.7640, 58.7641, 'spring-test')"))
+                .isOne();
+        assertThat(shell.runOrthant("users", "ANY(" + "holdout,".repeat(9_999) + "size:08)"))
+                .isEqualTo("42\n");
     }
 
     @Test

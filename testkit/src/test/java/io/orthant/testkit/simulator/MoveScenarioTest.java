@@ -45,6 +45,18 @@ class MoveScenarioTest {
     }
 
     @Test
+    void aStoppingNodeTransfersItsLeadership() {
+        AtomicBoolean isTransferred = new AtomicBoolean();
+        leader.findCore().transferLeaderships(() -> isTransferred.set(true));
+        assertThat(isTransferred).isFalse();
+        scenario.runForMillis(250);
+        assertThat(isTransferred).isTrue();
+        assertThat(scenario.cluster.findLeader(0)).isNotNull().isNotSameAs(leader);
+        leader.getMachine().cutPower();
+        scenario.updateInterval(IdInterval.ALL);
+    }
+
+    @Test
     void nothingKeepsARemovedReplicaAndItsFilesReachable() {
         WeakReference<LocalReplica> removed = new WeakReference<>(leader.findReplica(0));
         scenario.countInterval(IdInterval.ALL);

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.CountResponse;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.simulated.Simulation;
@@ -49,7 +50,8 @@ final class SharedTagWorkload {
                     read.close();
                     ModelExpression savedTag = operation.write().savedTag();
                     if (savedTag != null) {
-                        read.checkCounts(List.of(savedTag), IdInterval.ALL, new long[] {(Long) result});
+                        read.checkCounts(
+                                List.of(savedTag), IdInterval.ALL, new long[] {((CountResponse) result).count()});
                     }
                 }
                 statistics.incrementCounter(

@@ -27,6 +27,9 @@ final class SimulatedNode {
     /** How much longer than a request's timeout a client waits for the reply. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A node with this heap evicts every tag. A budget in between would not be deterministic, since all nodes of a JVM share tag indexes. */
+    private static final long EVICTING_HEAP_BYTES = 256 << 10;
+
     private final Simulation simulation;
     private final SimulatedMachine machine;
     private final NodeCore.Options options;
@@ -81,6 +84,9 @@ final class SimulatedNode {
         if (machine.findProcess() == null) {
             // A composite registry without members discards all measurements.
             SimulatedProcess process = machine.startProcess(heapBytes, new CompositeMeterRegistry());
+            if (heapBytes == EVICTING_HEAP_BYTES) {
+                process.getEnvironment().nativeHeap().setBudgetBytes(0);
+            }
             core = new NodeCore(process.getEnvironment(), process.getTransport(), options);
             process.getEnvironment().loop().execute(core::start);
             startListener.accept(this);

@@ -221,7 +221,10 @@ class StagedCommitScenarioTest {
     }
 
     private CompletableFuture<Long> startSave(String nodeId, String expression, WriteOptions options) {
-        return getCore(nodeId).getTagOperations().saveTag("target", expression, false, options);
+        return getCore(nodeId)
+                .getTagOperations()
+                .saveTag("target", expression, false, options)
+                .thenApply(response -> response.count());
     }
 
     private CompletableFuture<Void> startDrop(String nodeId, String tag) {

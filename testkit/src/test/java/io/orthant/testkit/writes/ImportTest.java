@@ -28,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -76,6 +77,43 @@ class ImportTest {
                 .isEqualTo(5);
         assertThat(client.listUsers("wide AND ALL", 10, QueryOptions.DEFAULT).userIds())
                 .containsExactly(userIds);
+    }
+
+    @Test
+    void stalledUploadsBlockNoOtherImportAndResume() throws Exception {
+        byte[] ids = LongStream.range(0, 100_000)
+                .mapToObj(id -> id + "\n")
+                .collect(Collectors.joining())
+                .getBytes(UTF_8);
+        URI url = URI.create(cluster.getNode("n1").httpUrl());
+        String target = "/v1/import?format=ids&timeout_ms=20000&tag=stalled";
+        List<Socket> sockets = new ArrayList<>();
+        int[] sentByteCounts = {2, 2, 2, 200_000, 200_000, 200_000};
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (int index = 0; index < sentByteCounts.length; index++) {
+                Socket socket = new Socket(url.getHost(), url.getPort());
+                sockets.add(socket);
+                socket.setSoTimeout(60_000);
+                String head = "POST " + target + index + " HTTP/1.1\r\nContent-Length: " + ids.length + "\r\n\r\n";
+                socket.getOutputStream().write(head.getBytes(UTF_8));
+                socket.getOutputStream().write(ids, 0, sentByteCounts[index]);
+            }
+            HttpRequest request = HttpRequest.newBuilder(url.resolve(target))
+                    .POST(BodyPublishers.ofByteArray(ids))
+                    .build();
+            assertThat(http.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+
+            for (int index = 0; index < sentByteCounts.length; index++) {
+                Socket socket = sockets.get(index);
+                socket.getOutputStream().write(ids, sentByteCounts[index], ids.length - sentByteCounts[index]);
+                assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+                assertThat(client.count("stalled AND stalled" + index)).isEqualTo(100_000);
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     @Test

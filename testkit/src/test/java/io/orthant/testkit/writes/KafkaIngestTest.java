@@ -9,6 +9,7 @@ import io.orthant.cli.kafka.KafkaIngest;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.Waits;
@@ -59,6 +60,27 @@ class KafkaIngestTest {
                 directory.resolve("cluster"), LocalClusterOptions.ofFreePorts(1).withHeap("256m"));
         client = cluster.createClientBuilder().build();
         client.getAdmin().split(65_536);
+    }
+
+    @Test
+    void readsStringIdsInAClusterOfStrings(@TempDir Path directory) throws Exception {
+        broker.createTopic("strings", 1);
+        for (String ids : List.of("[\"ann\", \"007\"]", "\" padded\"", "-42")) {
+            broker.produceValue("strings", 0, "{\"op\":\"add\",\"tag\":\"a\",\"user_ids\":" + ids + "}");
+        }
+        broker.flushRecords();
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+        try (LocalCluster target = LocalCluster.start(
+                        directory.resolve("cluster"),
+                        LocalClusterOptions.ofFreePorts(1).withHeap("256m").withIdType(IdType.STRING));
+                OrthantClient reader = target.createClientBuilder().build()) {
+            Process ingest = broker.startIngest(
+                    "strings", target, "--stop-at-end", "--dead-letter-file", deadLetters.toString());
+            assertThat(ingest.waitFor()).as(broker.readLog()).isZero();
+            assertThat(reader.listStringUsers("a", 10, QueryOptions.DEFAULT).userIds())
+                    .containsExactlyInAnyOrder("ann", "007", "-42");
+        }
+        assertThat(Files.readAllLines(deadLetters)).singleElement().asString().contains("\"offset\":1");
     }
 
     @Test
@@ -406,7 +428,8 @@ class KafkaIngestTest {
             throws IOException {
         KafkaIngest.Settings settings = new KafkaIngest.Settings(
                 broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true, false, false);
-        new KafkaIngest(settings, sender, () -> CompletableFuture.completedFuture(clusterId.get())).ingestRecords();
+        new KafkaIngest(settings, IdType.INTEGER, sender, () -> CompletableFuture.completedFuture(clusterId.get()))
+                .ingestRecords();
     }
 
     private static long[] listUsers(String tag) {

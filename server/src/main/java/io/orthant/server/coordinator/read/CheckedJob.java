@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * A parsed job that also checks that its tags exist. There is no global tag dictionary (I7): a tag is unknown only if a
  * fresh version of every range lacks it.
  *
- * @param operands empty if unknown tags are allowed
+ * @param operands those to check
  * @param isCheap whether the job may share frames with others, which then wait for it
  */
 record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     /** About six typical counts. */
     private static final int MAX_CHEAP_OPERAND_COUNT = 128;
 
-    /** Bounds a frame, which every node parses. One expression of 1,024 longest names fits. */
+    /** Bounds a frame, which every node parses. One expression of 10,000 names of 100 characters fits. */
     private static final int MAX_TEXT_LENGTH = 1 << 20;
 
     private static final int MAX_CHEAP_TEXT_LENGTH = 8 << 10;
@@ -40,8 +40,14 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     private static final int MAX_SUGGESTING_RANGE_COUNT = 64;
     private static final long SUGGESTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** {@code unverifiedTags} are the operands that only unavailable ranges outside the interval might know. */
-    record Answer(ConsistentRead.Result read, List<String> unverifiedTags) {
+    /** A query that allows unknown tags waits no longer than this for the ranges outside its interval. */
+    private static final long OPTIONAL_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /**
+     * @param unverifiedTags the operands that only unavailable ranges outside the interval might know
+     * @param unknownTags the operands that were read as empty because the request allows unknown tags
+     */
+    record Answer(ConsistentRead.Result read, List<String> unverifiedTags, List<String> unknownTags) {
         JobResult result() {
             return read.jobResult();
         }
@@ -51,10 +57,15 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         List<String> findUnverifiedTags() {
             return unverifiedTags.isEmpty() ? null : unverifiedTags;
         }
+
+        @Nullable
+        List<String> findUnknownTags() {
+            return unknownTags.isEmpty() ? null : unknownTags;
+        }
     }
 
     /** Any thread may call it. */
-    static CheckedJob parse(Job.Kind kind, List<String> texts, ReadOptions options) {
+    static CheckedJob parse(Job.Kind kind, List<String> texts) {
         long textLength = texts.stream().mapToLong(String::length).sum();
         if (textLength > MAX_TEXT_LENGTH) {
             throw new OrthantException(
@@ -64,12 +75,15 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         List<Expression> expressions =
                 texts.stream().map(ExpressionParser::parse).toList();
         List<Operand> operands = Operand.listAll(expressions);
-        List<Operand> checkedOperands = options.allowsUnknownTags() ? List.of() : operands;
-        Job job = new Job(kind, List.copyOf(texts), checkedOperands.size(), Job.NO_PIN);
+        Job job = new Job(kind, List.copyOf(texts), operands.size(), Job.NO_PIN);
         boolean isCheap = operands.size() + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
                 && textLength <= MAX_CHEAP_TEXT_LENGTH
-                && operands.stream().noneMatch(Operand::isPrefix);
-        return new CheckedJob(job, checkedOperands, isCheap);
+                && operands.stream().allMatch(Operand::isTag);
+        return new CheckedJob(job, operands, isCheap);
+    }
+
+    CheckedJob withoutCheck() {
+        return new CheckedJob(new Job(job.kind(), job.arguments(), 0, Job.NO_PIN), List.of(), isCheap);
     }
 
     /** Returns a job whose pinned versions also agree on all tags with {@code prefix}. */
@@ -100,7 +114,7 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                                 job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
                     }
                     if (read.jobResult().missingOperands().length == 0) {
-                        return CompletableFuture.completedFuture(new Answer(read, List.of()));
+                        return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of()));
                     }
                     return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
                         if (failure != null) {
@@ -123,13 +137,13 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                 Job.NO_PIN,
                 null,
                 read.version().committedIds());
-        return context.withTimeout((context.deadlineNanos() - context.getNanoTime()) / 2)
+        long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
+        return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
                 .thenCompose(result -> {
                     String newerTag = read.version().findNewerTag(result.digest());
                     if (newerTag == null) {
-                        return listUnverifiedTags(context, selectMissing(missing, result), result)
-                                .thenApply(unverified -> new Answer(read, unverified));
+                        return createAnswer(context, read, selectMissing(missing, result), result);
                     }
                     // A tag that a save has created since the first round would otherwise count as known and empty.
                     if (attemptCount == ConsistentRead.MAX_ATTEMPT_COUNT) {
@@ -141,19 +155,20 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                 });
     }
 
-    private static CompletableFuture<List<String>> listUnverifiedTags(
-            ReadContext context, List<Operand> missing, JobResult check) {
-        // A query over all IDs has heard from every range, so it has no unverified tags.
-        boolean isConclusive = check.status() == JobResult.Status.COMPLETE;
-        if (!isConclusive && !missing.isEmpty() && context.options().interval().equals(IdInterval.ALL)) {
-            throw context.createFailure(check);
+    private static CompletableFuture<Answer> createAnswer(
+            ReadContext context, ConsistentRead.Result read, List<Operand> missing, JobResult check) {
+        List<String> names = missing.stream().map(Operand::getName).toList();
+        if (missing.isEmpty() || context.options().allowsUnknownTags()) {
+            return CompletableFuture.completedFuture(new Answer(read, List.of(), names));
         }
-        if (isConclusive && !missing.isEmpty()) {
+        if (check.status() == JobResult.Status.COMPLETE) {
             return rejectUnknown(context, missing);
         }
-        return CompletableFuture.completedFuture(missing.stream()
-                .map(operand -> operand.isPrefix() ? operand.name() + "*" : operand.name())
-                .toList());
+        // A query over all IDs has heard from every range, so it has no unverified tags.
+        if (context.options().interval().equals(IdInterval.ALL)) {
+            throw context.createFailure(check);
+        }
+        return CompletableFuture.completedFuture(new Answer(read, names, List.of()));
     }
 
     private static List<Operand> selectMissing(List<Operand> operands, JobResult result) {
@@ -162,7 +177,7 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                 .toList();
     }
 
-    private static CompletableFuture<List<String>> rejectUnknown(ReadContext context, List<Operand> unknown) {
+    private static CompletableFuture<Answer> rejectUnknown(ReadContext context, List<Operand> unknown) {
         ReadContext limited = context.withTimeout(
                 Math.min(SUGGESTION_TIMEOUT_NANOS, (context.deadlineNanos() - context.getNanoTime()) / 2));
         CompletableFuture<String> detail = CompletableFuture.completedFuture("");
@@ -179,24 +194,23 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     }
 
     private static CompletableFuture<String> describeUnknown(ReadContext context, Operand operand) {
-        String quoted = TagNames.describe(operand.name());
-        if (operand.isPrefix()) {
-            return CompletableFuture.completedFuture("no tag matches the pattern " + quoted + "*");
+        if (!operand.isTag()) {
+            return CompletableFuture.completedFuture("no tag matches " + operand.describe());
         }
         List<Route> routes = context.services().view().getRoutes(IdInterval.ALL);
         long lastId = routes.size() > MAX_SUGGESTING_RANGE_COUNT
                 ? routes.get(MAX_SUGGESTING_RANGE_COUNT - 1).getInterval().lastId()
                 : Long.MAX_VALUE;
-        Job suggest = new Job(Job.Kind.SUGGEST_TAGS, List.of(operand.name()), 0, Job.NO_PIN);
+        Job suggest = new Job(Job.Kind.SUGGEST_TAGS, List.of(operand.getName()), 0, Job.NO_PIN);
         return context.tryJob(suggest, new IdInterval(0, lastId), Query.Mode.BULK)
                 .thenApply(result -> {
                     List<String> candidates = result.tiles().stream()
                             .flatMap(tile -> tile.evaluation().tagNames().stream())
                             .toList();
-                    List<String> matches = NearMatches.selectNearest(operand.name(), candidates).stream()
+                    List<String> matches = NearMatches.selectNearest(operand.getName(), candidates).stream()
                             .map(TagNames::describe)
                             .toList();
-                    return "unknown tag " + quoted
+                    return "unknown tag " + operand.describe()
                             + (matches.isEmpty() ? "" : " (did you mean " + String.join(" or ", matches) + "?)");
                 });
     }

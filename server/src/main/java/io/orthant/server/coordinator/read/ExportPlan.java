@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The ranges in which an audience has users, in ascending order, for a client that fetches them from their replicas. */
-public record ExportPlan(long count, List<Part> parts, List<String> unverifiedTags, ReadVersion version) {
+public record ExportPlan(
+        long count, List<Part> parts, List<String> unverifiedTags, List<String> unknownTags, ReadVersion version) {
     /** {@code nodeIds} are the voters of the range, starting with one that has just evaluated it. */
     public record Part(IdInterval interval, long count, List<String> nodeIds) {}
 
@@ -31,6 +32,7 @@ public record ExportPlan(long count, List<Part> parts, List<String> unverifiedTa
                 answer.result().values()[0],
                 parts,
                 answer.unverifiedTags(),
+                answer.unknownTags(),
                 answer.read().version());
     }
 }

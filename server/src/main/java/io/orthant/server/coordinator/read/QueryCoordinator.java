@@ -10,6 +10,7 @@ import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.OverlapResponse;
+import io.orthant.client.api.StringUsersResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
@@ -104,7 +105,7 @@ public final class QueryCoordinator {
                 rpc,
                 new Dispatcher(environment, view, rpc, fanOut),
                 environment.metrics().counter("orthant.read.tag.retries"));
-        pins = new PinTable(loop);
+        pins = new PinTable(environment);
         bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
         frameService = new FrameService(environment, replicas, pins, bulkPacer::recordCountLatency);
         selectService = new SelectService(environment, pins);
@@ -138,25 +139,31 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
         return submitJob(
-                job, options, answer -> new CountResponse(answer.result().values()[0], answer.findUnverifiedTags()));
+                job,
+                options,
+                answer -> new CountResponse(
+                        answer.result().values()[0], answer.findUnverifiedTags(), answer.findUnknownTags()));
     }
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
         checkBounds("the number of expressions", expressions.size(), 0, MAX_COUNTS_EXPRESSION_COUNT);
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions, options);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions);
         return submitJob(
-                job, options, answer -> new CountsResponse(answer.result().values(), answer.findUnverifiedTags()));
+                job,
+                options,
+                answer -> new CountsResponse(
+                        answer.result().values(), answer.findUnverifiedTags(), answer.findUnknownTags()));
     }
 
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
         int size = expressions.size();
         checkBounds("the number of expressions", size, 0, MAX_OVERLAP_EXPRESSION_COUNT);
-        return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions, options), options, answer -> {
+        return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions), options, answer -> {
             long[][] matrix = new long[size][];
             Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
-            return new OverlapResponse(matrix, answer.findUnverifiedTags());
+            return new OverlapResponse(matrix, answer.findUnverifiedTags(), answer.findUnknownTags());
         });
     }
 
@@ -169,10 +176,39 @@ public final class QueryCoordinator {
     /** {@code sizeListener} receives the page's size on the event loop before any ID is read, and may throw to refuse it. */
     public CompletableFuture<UsersResponse> listUsers(
             String expression, int limit, ReadOptions options, IntConsumer sizeListener) {
+        return readUserPage(
+                expression,
+                limit,
+                options,
+                sizeListener,
+                (ids, answer) -> new UsersResponse(
+                        ids.toIntegers(), ids.nextId(), answer.findUnverifiedTags(), answer.findUnknownTags()));
+    }
+
+    /** Like {@link #listUsers}, in a cluster of string IDs. */
+    public CompletableFuture<StringUsersResponse> listStringUsers(
+            String expression, int limit, ReadOptions options, IntConsumer sizeListener) {
+        return readUserPage(
+                expression,
+                limit,
+                options,
+                sizeListener,
+                (ids, answer) -> new StringUsersResponse(
+                        ids.toStrings(), ids.nextId(), answer.findUnverifiedTags(), answer.findUnknownTags()));
+    }
+
+    private <T> CompletableFuture<T> readUserPage(
+            String expression,
+            int limit,
+            ReadOptions options,
+            IntConsumer sizeListener,
+            UserPage.ResponseFactory<T> factory) {
         checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
         return submitResult(
-                limit > MAX_SMALL_PAGE_SIZE, options, context -> UserPage.readPage(context, job, limit, sizeListener));
+                limit > MAX_SMALL_PAGE_SIZE,
+                options,
+                context -> UserPage.readPage(context, job, limit, sizeListener, factory));
     }
 
     public CompletableFuture<TagsResponse> listTags(
@@ -183,7 +219,9 @@ public final class QueryCoordinator {
 
     /** Checks the tags and that every range is available, so that these errors precede the first byte. */
     public CompletableFuture<ExportStream> openExport(String expression, ExportFormat format, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        CheckedJob parsed = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        // A stream does not list unknown tags, since each part of an export would have to ask every range.
+        CheckedJob job = options.allowsUnknownTags() ? parsed.withoutCheck() : parsed;
         boolean isRoaring = format == ExportFormat.ROARING64;
         return submitPacedRequest(BulkPacer.Kind.EXPORT_START, Export.BLOCK_COST_NANOS, options, context -> {
             if (exportCount >= maxExportCount) {
@@ -205,7 +243,7 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression), options);
+        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
         return submitPacedRequest(
                 BulkPacer.Kind.EXPORT_PLAN,
                 PLAN_COST_NANOS,
@@ -214,9 +252,12 @@ public final class QueryCoordinator {
                         .thenApply(ExportPlan::of));
     }
 
-    /** Evaluates the expression of a save as a trial. It fails as a count would, and past the limits of {@link SaveCost}. */
-    public CompletableFuture<Void> checkSave(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.MEASURE_SAVE, List.of(expression), options);
+    /**
+     * Evaluates the expression of a save as a trial, and returns its unknown tags.
+     * It fails as a count would, and past the limits of {@link SaveCost}.
+     */
+    public CompletableFuture<List<String>> checkSave(String expression, ReadOptions options) {
+        CheckedJob job = CheckedJob.parse(Job.Kind.MEASURE_SAVE, List.of(expression));
         ReadOptions limited = new ReadOptions(
                 options.interval(),
                 options.allowsUnknownTags(),
@@ -224,9 +265,11 @@ public final class QueryCoordinator {
         return submitRequest(
                 limited,
                 false,
-                context -> job.run(context, Query.Mode.BULK, false)
-                        .thenAccept(answer -> SaveCost.checkHeapLimit(
-                                answer.result().tiles(), services.environment().heapBytes())));
+                context -> job.run(context, Query.Mode.BULK, false).thenApply(answer -> {
+                    SaveCost.checkHeapLimit(
+                            answer.result().tiles(), services.environment().heapBytes());
+                    return answer.unknownTags();
+                }));
     }
 
     /**
@@ -234,8 +277,7 @@ public final class QueryCoordinator {
      * PinTable#EXPIRY_NANOS}.
      */
     public CompletableFuture<List<PinnedRange>> pinRanges(ReadOptions options) {
-        CheckedJob job =
-                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix("");
+        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix("");
         return submitRequest(
                 options,
                 false,

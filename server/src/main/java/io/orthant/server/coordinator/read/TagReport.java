@@ -61,7 +61,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                 .toList();
         int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
         String prefix = Objects.requireNonNullElse(selection.prefix(), "");
-        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked, options);
+        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked);
         return new TagReport(
                 tags == null ? check.withListedPrefix(prefix) : check,
                 new Request.TagQuery(
@@ -76,7 +76,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
     static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         QueryCoordinator.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
-                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of(), options).withListedPrefix(prefix),
+                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix(prefix),
                 new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
     }
 
@@ -110,7 +110,8 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                             return new BreakdownResponse(
                                     result.totals().audienceCount(),
                                     largest,
-                                    result.answer().findUnverifiedTags());
+                                    result.answer().findUnverifiedTags(),
+                                    result.answer().findUnknownTags());
                         },
                         context.getBulkExecutor());
     }

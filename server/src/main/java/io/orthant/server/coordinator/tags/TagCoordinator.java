@@ -12,6 +12,8 @@ import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,18 +44,21 @@ public final class TagCoordinator {
      * Replaces the members of {@code tag} with the result of {@code expression} and returns their number. Throws {@code
      * ExpressionException} for a malformed expression.
      */
-    public CompletableFuture<Long> saveTag(
+    public CompletableFuture<CountResponse> saveTag(
             String tag, String expression, boolean allowsUnknownTags, WriteOptions options) {
         TagTransaction transaction = createTransaction(TagOperation.Save.parse(tag, expression), options);
+        List<String> unknownTags = new ArrayList<>();
         // The trial runs under the locks, so no drop of a source can come between it and the staging.
         return transaction
                 .stageOperation(
-                        remaining -> queries.checkSave(expression, createReadOptions(allowsUnknownTags, remaining)))
+                        remaining -> queries.checkSave(expression, createReadOptions(allowsUnknownTags, remaining))
+                                .thenAccept(unknownTags::addAll))
                 .thenCompose(stagedCount -> transaction
                         .commitOperation()
                         .thenCompose(isOwnCommit -> isOwnCommit
                                 ? CompletableFuture.completedFuture(stagedCount)
-                                : countSavedTag(tag, transaction.getRemainingTimeout())));
+                                : countSavedTag(tag, transaction.getRemainingTimeout())))
+                .thenApply(count -> new CountResponse(count, null, unknownTags.isEmpty() ? null : unknownTags));
     }
 
     public CompletableFuture<Void> dropTags(TagSet targets, WriteOptions options) {

@@ -1,6 +1,5 @@
 package io.orthant.server.coordinator.write;
 
-import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -35,20 +34,9 @@ final class WriteBudget {
         return batch == null ? 0 : batch.length;
     }
 
-    /**
-     * Returns what {@code operation} counts against the budget. A bulk operation also pays for the heap of its chunks on the
-     * replicas, which exceeds the encoded size tenfold for isolated IDs; that takes a pass over it.
-     */
+    /** Returns what {@code operation} counts against the budget. */
     static long computeCharge(Operation operation) {
-        if (isFreeOfCharge(operation)) {
-            return 0;
-        }
-        long charge = (long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES;
-        byte[] batch = operation.findBatch();
-        if (batch != null && batch.length > BULK_BYTES) {
-            charge += (long) UpdateBatch.wrap(batch).countDistinctChunks() * WriteCoordinator.HEAP_BYTES_PER_CHUNK;
-        }
-        return charge;
+        return isFreeOfCharge(operation) ? 0 : (long) getByteCount(operation) + REQUEST_OVERHEAD_BYTES;
     }
 
     static long computeRelayCharge(Operation operation) {

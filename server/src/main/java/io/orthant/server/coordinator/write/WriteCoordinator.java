@@ -27,10 +27,7 @@ public final class WriteCoordinator {
     /** A part becomes one message and one log entry, and this is their limit. */
     public static final int MAX_BATCH_BYTES = 64 << 20;
 
-    /** What a replica's delta takes for a chunk that it did not hold before (journal/import.md). */
-    public static final int HEAP_BYTES_PER_CHUNK = 128;
-
-    /** Admits the API's largest request, a million isolated IDs, from a heap of 512 MiB. */
+    /** A request is on the heap whole, in parts, and as log entries. */
     private static final int MAX_REQUEST_HEAP_DIVISOR = 3;
 
     private final Environment environment;

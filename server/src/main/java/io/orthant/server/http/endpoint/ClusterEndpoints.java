@@ -4,6 +4,7 @@ import static io.orthant.server.http.parameter.Fields.NODE_ID;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.orthant.client.api.ClusterResponse;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.NodeInfo;
 import io.orthant.client.api.NodesResponse;
 import io.orthant.client.api.StopSafety;
@@ -16,6 +17,7 @@ import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.placement.RangeLoad;
 import io.orthant.server.replica.RangeDescriptor;
@@ -66,9 +68,11 @@ public final class ClusterEndpoints {
     /** For node discovery, which needs only the URLs and must not wait for a paused node. */
     private static final Field<Boolean> ALLOW_STALE = Field.ofBoolean("allow_stale");
 
+    private final ClusterView view;
     private final ClusterAdmin admin;
 
-    public ClusterEndpoints(ClusterAdmin admin) {
+    public ClusterEndpoints(ClusterView view, ClusterAdmin admin) {
+        this.view = view;
         this.admin = admin;
     }
 
@@ -84,7 +88,8 @@ public final class ClusterEndpoints {
                         this::listNodes),
                 createListing(
                         "/cluster",
-                        () -> admin.getClusterId().thenApply(id -> new ClusterResponse(Long.toHexString(id)))),
+                        () -> admin.getClusterId()
+                                .thenApply(id -> new ClusterResponse(Long.toHexString(id), view.getIdType()))),
                 Endpoint.ofApi(
                         "/admin/safe-to-stop",
                         Role.ADMIN,
@@ -94,8 +99,12 @@ public final class ClusterEndpoints {
                         this::checkSafeToStop),
                 createCommand(
                         "init",
-                        (parameters, timeout) -> admin.initialize(parameters.require(Fields.NODE_COUNT), timeout),
-                        Fields.NODE_COUNT),
+                        (parameters, timeout) -> admin.initialize(
+                                parameters.require(Fields.NODE_COUNT),
+                                parameters.getOrDefault(Fields.ID_TYPE, IdType.INTEGER),
+                                timeout),
+                        Fields.NODE_COUNT,
+                        Fields.ID_TYPE),
                 createCommand(
                         "split",
                         (parameters, timeout) -> admin.split(parameters.require(Fields.AT_ID), timeout),

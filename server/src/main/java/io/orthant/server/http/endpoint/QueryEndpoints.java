@@ -11,6 +11,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.ExportPlan;
 import io.orthant.server.coordinator.read.QueryCoordinator;
@@ -51,7 +52,9 @@ public final class QueryEndpoints {
             long count,
             String version,
             List<PlanPart> parts,
-            @Nullable List<String> unverifiedTags) {}
+            IdType idType,
+            @Nullable List<String> unverifiedTags,
+            @Nullable List<String> unknownTags) {}
 
     private record PlanPart(
             long fromId,
@@ -68,6 +71,11 @@ public final class QueryEndpoints {
 
     /** An ID as a long and, during encoding, twice as text. */
     private static final int RESPONSE_BYTES_PER_USER = 32;
+
+    /** The same for a UUID. A page of string IDs also ends at a size limit, which bounds its total. */
+    private static final long RESPONSE_BYTES_PER_STRING = 200;
+
+    private static final long MAX_STRING_RESPONSE_BYTES = 64 << 20;
 
     private static final Field<Boolean> END_MARKER = Field.ofBoolean("end_marker");
 
@@ -192,10 +200,21 @@ public final class QueryEndpoints {
     }
 
     private CompletableFuture<?> listUsers(Request request) {
+        String expression = request.getParameters().require(EXPRESSION);
+        int limit = request.getParameters().getOrDefault(LIMIT, DEFAULT_PAGE_SIZE);
+        ReadOptions options = getReadOptions(request);
+        if (view.getIdType() == IdType.STRING) {
+            return request.cancelOnDisconnect(queries.listStringUsers(
+                    expression,
+                    limit,
+                    options,
+                    userCount -> request.reserveMemory(
+                            Math.min(userCount * RESPONSE_BYTES_PER_STRING, MAX_STRING_RESPONSE_BYTES))));
+        }
         return request.cancelOnDisconnect(queries.listUsers(
-                request.getParameters().require(EXPRESSION),
-                request.getParameters().getOrDefault(LIMIT, DEFAULT_PAGE_SIZE),
-                getReadOptions(request),
+                expression,
+                limit,
+                options,
                 userCount -> request.reserveMemory((long) userCount * RESPONSE_BYTES_PER_USER)));
     }
 
@@ -205,6 +224,10 @@ public final class QueryEndpoints {
                     + " for nginx, set proxy_http_version 1.1");
         }
         ExportFormat format = request.getParameters().getOrDefault(Fields.EXPORT_FORMAT, ExportFormat.TEXT);
+        if (format != ExportFormat.TEXT && view.getIdType() == IdType.STRING) {
+            throw Parameters.createError(
+                    "a Roaring bitmap holds integers, and this cluster has string IDs; use the format text");
+        }
         boolean hasEndMarker = request.getParameters().getOrDefault(END_MARKER, false);
         String version = request.getParameters().find(Fields.VERSION);
         ReadOptions options =
@@ -248,6 +271,8 @@ public final class QueryEndpoints {
                 plan.count(),
                 plan.version().toText(),
                 parts,
-                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags());
+                view.getIdType(),
+                plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags(),
+                plan.unknownTags().isEmpty() ? null : plan.unknownTags());
     }
 }

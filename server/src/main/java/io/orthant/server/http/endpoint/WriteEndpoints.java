@@ -2,7 +2,6 @@ package io.orthant.server.http.endpoint;
 
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -15,13 +14,16 @@ import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.http.parameter.Updates;
+import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.ingest.ImportOptions;
 import io.orthant.server.ingest.Importer;
+import io.orthant.server.placement.ClusterView;
 import io.orthant.server.security.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Updates, imports, and the operations on whole tags and users. */
 public final class WriteEndpoints {
@@ -31,17 +33,23 @@ public final class WriteEndpoints {
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
     private final Importer importer;
+    private final Supplier<IdScheme> idScheme;
+    private final Field<Updates> updatesField;
+    private final Field<IdSet> userIdsField;
 
-    public WriteEndpoints(WriteCoordinator writes, TagCoordinator tagOperations, Importer importer) {
+    public WriteEndpoints(ClusterView view, WriteCoordinator writes, TagCoordinator tagOperations, Importer importer) {
         this.writes = writes;
         this.tagOperations = tagOperations;
         this.importer = importer;
+        idScheme = () -> IdScheme.of(view.getIdType());
+        updatesField = Fields.createUpdates(idScheme);
+        userIdsField = Fields.createUserIds(idScheme);
     }
 
     public List<Endpoint> listEndpoints() {
         return List.of(
-                createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, Fields.UPDATES),
-                createWrite("/users/delete", Input.BULK_JSON, Execution.AUDITED, this::deleteUsers, Fields.USER_IDS),
+                createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, updatesField),
+                createWrite("/users/delete", Input.BULK_JSON, Execution.AUDITED, this::deleteUsers, userIdsField),
                 createWrite("/tags/drop", Input.JSON, Execution.AUDITED, this::dropTag, Fields.TAG),
                 createWrite(
                         "/tags/save",
@@ -87,13 +95,13 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<?> applyUpdates(Request request) {
-        Updates updates = request.getParameters().require(Fields.UPDATES);
+        Updates updates = request.getParameters().require(updatesField);
         return writes.update(updates.batch(), getWriteOptions(request))
                 .thenApply(_ -> new UpdateResponse(updates.submittedPairCount()));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {
-        return writes.deleteUsers(IdSet.of(request.getParameters().require(Fields.USER_IDS)), getWriteOptions(request));
+        return writes.deleteUsers(request.getParameters().require(userIdsField), getWriteOptions(request));
     }
 
     private CompletableFuture<?> dropTag(Request request) {
@@ -105,15 +113,14 @@ public final class WriteEndpoints {
         String tag = request.getParameters().require(Fields.TAG);
         String expression = request.getParameters().require(Fields.EXPRESSION);
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
-        return tagOperations
-                .saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request))
-                .thenApply(count -> new CountResponse(count, null));
+        return tagOperations.saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request));
     }
 
     private CompletableFuture<?> importBody(Request request) {
         Parameters parameters = request.getParameters();
         ImportOptions options = new ImportOptions(
                 parameters.require(Fields.IMPORT_FORMAT),
+                idScheme.get(),
                 parameters.find(Fields.TAG),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
                 parameters.getOrDefault(Fields.ALLOW_EMPTY, false),

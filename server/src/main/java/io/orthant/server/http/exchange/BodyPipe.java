@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries a request body from the connection's thread to a blocking reader, with backpressure. */
 final class BodyPipe extends InputStream {
-    /** Covers the time that a paused connection needs to resume, at loopback speed. */
-    static final int CAPACITY_BYTES = 1 << 20;
+    /** The socket's buffer covers the time that a paused connection needs to resume. Handlers limit the number of pipes. */
+    private static final int CAPACITY_BYTES = 256 << 10;
 
     private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>();
     private final Runnable resumeAction;

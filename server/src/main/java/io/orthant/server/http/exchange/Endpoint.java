@@ -35,7 +35,7 @@ public record Endpoint(
         /** The query string is ignored, as browsers and probes expect. */
         NONE(0),
         QUERY_STRING(0),
-        /** Holds 1,024 operands of 256 bytes several times over, or all tag names of a breakdown. */
+        /** Holds 10,000 operands of 256 bytes several times over, or all tag names of a breakdown. */
         JSON(8L << 20),
         BULK_JSON(64L << 20),
         /** Parameters in the query string, and a body that the handler reads while it arrives. */

@@ -77,7 +77,6 @@ final class Exchange {
     private void prepareBody(Endpoint endpoint) {
         HttpRequest head = request.getHead();
         if (endpoint.input() == Endpoint.Input.STREAM) {
-            request.reserveMemory(BodyPipe.CAPACITY_BYTES);
             pipe = new BodyPipe(() -> connection.getChannel().eventLoop().execute(this::resumeStream));
             request.setBodyStream(pipe);
         } else if (endpoint.input().isJson()) {
@@ -86,20 +85,26 @@ final class Exchange {
                 throw Parameters.createError(
                         "Content-Encoding: a JSON body must be uncompressed, not " + TagNames.describe(encoding));
             }
-            growBody(HttpUtil.getContentLength(head, 0L));
+            checkBodyLimit(HttpUtil.getContentLength(head, 0L));
         }
     }
 
-    /** Makes room for {@code byteCount} bytes. A chunked body, whose length is unknown, doubles its buffer. */
-    private void growBody(long byteCount) {
+    private void checkBodyLimit(long byteCount) {
         long maxBytes = getEndpoint().input().getMaxBodyBytes();
         if (byteCount > maxBytes) {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the body of " + getEndpoint().getName() + " is limited to " + (maxBytes >> 20) + " MiB");
         }
+    }
+
+    /** Makes room for {@code byteCount} bytes. The buffer grows as bytes arrive, so a declared length reserves nothing. */
+    private void growBody(long byteCount) {
+        checkBodyLimit(byteCount);
         if (byteCount > body.capacity()) {
-            int capacity = (int) Math.clamp(2L * body.capacity(), byteCount, maxBytes);
+            long maxBytes = HttpUtil.getContentLength(
+                    request.getHead(), getEndpoint().input().getMaxBodyBytes());
+            int capacity = (int) Math.clamp(2L * body.capacity(), byteCount, Math.max(byteCount, maxBytes));
             request.reserveMemory(capacity - body.capacity());
             body = Unpooled.wrappedBuffer(new byte[capacity]).clear().writeBytes(body);
         }

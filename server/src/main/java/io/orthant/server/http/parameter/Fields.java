@@ -1,9 +1,13 @@
 package io.orthant.server.http.parameter;
 
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.security.Role;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The parameters of the HTTP API. */
 public final class Fields {
@@ -38,8 +42,6 @@ public final class Fields {
     public static final Field<String> VERSION = Field.ofText("version");
     public static final Field<ExportFormat> EXPORT_FORMAT = Field.ofEnum("format", ExportFormat.class);
 
-    public static final Field<Updates> UPDATES = new Field<>("updates", false, UpdatesReader::readUpdates);
-    public static final Field<long[]> USER_IDS = new Field<>("user_ids", false, UpdatesReader::readUserIds);
     public static final Field<String> PRODUCER_ID = Field.ofText("producer_id");
     public static final Field<Long> SEQUENCE = new Field<>("sequence", false, JsonValues::readId);
     public static final Field<ImportFormat> IMPORT_FORMAT = Field.ofEnum("format", ImportFormat.class);
@@ -51,12 +53,22 @@ public final class Fields {
     public static final Field<String> FROM_NODE = Field.ofText("from_node");
     public static final Field<String> TO_NODE = Field.ofText("to_node");
     public static final Field<String> NODE_ID = Field.ofText("node_id");
+    public static final Field<IdType> ID_TYPE = Field.ofEnum("id_type", IdType.class);
     public static final Field<Integer> NODE_COUNT = Field.ofPositiveInteger("node_count", Integer.MAX_VALUE);
     public static final Field<String> NAME = Field.ofText("name");
     public static final Field<List<Role>> ROLES =
             createList("roles", parser -> JsonValues.readEnum(parser, Role.class));
 
     private Fields() {}
+
+    /** {@code scheme} is called for each request, because a node learns the ID type only when its cluster is founded. */
+    public static Field<Updates> createUpdates(Supplier<IdScheme> scheme) {
+        return new Field<>("updates", false, parser -> UpdatesReader.readUpdates(parser, scheme.get()));
+    }
+
+    public static Field<IdSet> createUserIds(Supplier<IdScheme> scheme) {
+        return new Field<>("user_ids", false, parser -> UpdatesReader.readUserIds(parser, scheme.get()));
+    }
 
     private static <T> Field<List<T>> createList(String name, Field.ValueReader<T> elementReader) {
         return new Field<>(name, false, parser -> JsonValues.readList(parser, elementReader));

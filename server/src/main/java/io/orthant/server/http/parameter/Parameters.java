@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import java.io.CharConversionException;
@@ -122,7 +123,8 @@ public final class Parameters {
         } catch (IllegalArgumentException e) {
             throw createError(formatPath(parser.getParsingContext()) + ": " + e.getMessage());
         } catch (OrthantException e) {
-            throw new OrthantException(e.getCode(), formatPath(parser.getParsingContext()) + ": " + e.getDetail());
+            throw new OrthantException(
+                    e.getCode(), formatPath(parser.getParsingContext()) + ": " + e.getDetail(), e.getFailedRanges());
         }
         if (parser.nextToken() != null) {
             throw createError("the body has more content after its JSON object");
@@ -192,7 +194,7 @@ public final class Parameters {
             if (value != null) {
                 String text = switch (value) {
                     case Updates updates -> updates.submittedPairCount() + " pairs";
-                    case long[] userIds -> userIds.length + " IDs";
+                    case IdSet userIds -> userIds.getCardinality() + " IDs";
                     case Long lastId when name.equals(Fields.LAST_ID.name()) -> Long.toUnsignedString(lastId + 1);
                     case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
                     default -> value.toString();

@@ -2,10 +2,14 @@ package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ingest.IdScheme;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -15,16 +19,19 @@ final class UpdatesReader {
     private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids");
 
     private final JsonParser parser;
+    private final IdScheme scheme;
+    private final List<StringId> stringIds = new ArrayList<>();
     private long[] userIds = new long[16];
     private int pairCount;
 
-    private UpdatesReader(JsonParser parser) {
+    private UpdatesReader(JsonParser parser, IdScheme scheme) {
         this.parser = parser;
+        this.scheme = scheme;
     }
 
-    static Updates readUpdates(JsonParser parser) throws IOException {
+    static Updates readUpdates(JsonParser parser, IdScheme scheme) throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
-        UpdatesReader reader = new UpdatesReader(parser);
+        UpdatesReader reader = new UpdatesReader(parser, scheme);
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             reader.readUpdate(batch);
@@ -32,10 +39,12 @@ final class UpdatesReader {
         return new Updates(batch.build(), reader.pairCount);
     }
 
-    static long[] readUserIds(JsonParser parser) throws IOException {
-        UpdatesReader reader = new UpdatesReader(parser);
+    static IdSet readUserIds(JsonParser parser, IdScheme scheme) throws IOException {
+        UpdatesReader reader = new UpdatesReader(parser, scheme);
         int idCount = reader.readIds();
-        return Arrays.copyOf(reader.userIds, idCount);
+        return scheme.hasStrings()
+                ? IdSet.ofStrings(reader.stringIds)
+                : IdSet.of(Arrays.copyOf(reader.userIds, idCount));
     }
 
     private void readUpdate(UpdateBatch.Builder batch) throws IOException {
@@ -65,7 +74,11 @@ final class UpdatesReader {
             String missingName = kind == null ? "op" : tag == null ? "tag" : "user_ids";
             throw new IllegalArgumentException("the field \"" + missingName + "\" is required");
         }
-        batch.append(kind, tag, userIds, idCount);
+        if (scheme.hasStrings()) {
+            batch.append(kind, tag, IdSet.ofStrings(stringIds));
+        } else {
+            batch.append(kind, tag, userIds, idCount);
+        }
     }
 
     private UpdateBatch.Kind readKind() throws IOException {
@@ -76,13 +89,19 @@ final class UpdatesReader {
         };
     }
 
+    /** Fills {@code stringIds} or {@code userIds}, and returns the number of elements in the latter. */
     private int readIds() throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
         int idCount = 0;
+        stringIds.clear();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             if (++pairCount > MAX_PAIR_COUNT) {
                 throw new OrthantException(
                         ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_PAIR_COUNT + " user IDs in one request");
+            }
+            if (scheme.hasStrings()) {
+                stringIds.add(scheme.readStringId(parser));
+                continue;
             }
             if (idCount == userIds.length) {
                 userIds = Arrays.copyOf(userIds, 2 * idCount);

@@ -18,9 +18,6 @@ public final class SplitPoints {
     /** Sequential writes get a new range after this many IDs at the earliest; it spreads them over time. */
     private static final long MIN_TAIL_USERS = 1 << 19;
 
-    /** With more IDs than this per user, IDs are taken as hashed, and no range after the last user would fill. */
-    private static final long MAX_SEQUENTIAL_SPACING = 1 << 10;
-
     private SplitPoints() {}
 
     /**
@@ -62,8 +59,8 @@ public final class SplitPoints {
     private static OptionalLong findTailEnd(IdInterval range, ToLongFunction<IdInterval> userCounter, long userCount) {
         long lastChunk = findChunkOfUser(range, userCounter, userCount);
         long spannedChunks = lastChunk - findChunkOfUser(range, userCounter, 1);
-        if (lastChunk == range.lastId() >>> CHUNK_BITS
-                || (spannedChunks << CHUNK_BITS) / userCount > MAX_SEQUENTIAL_SPACING) {
+        // Hashed IDs leave no room for another range after the last user. Sequential and Snowflake IDs do.
+        if ((range.lastId() >>> CHUNK_BITS) - lastChunk <= spannedChunks) {
             return OptionalLong.empty();
         }
         return OptionalLong.of((lastChunk + 1) << CHUNK_BITS);

@@ -77,7 +77,7 @@ class QueryResultsTest {
             String expression = "a AND NOT b AND NOT 'only last'";
 
             assertThat(simulation.awaitResult(queries.count(expression, options)))
-                    .isEqualTo(new CountResponse(audience.length, null));
+                    .isEqualTo(new CountResponse(audience.length, null, null));
             assertThat(simulation
                             .awaitResult(queries.countAll(List.of("a", "a AND b"), options))
                             .counts())
@@ -171,11 +171,12 @@ class QueryResultsTest {
         cluster.awaitError(
                 queries.computeBreakdown("ALL", TagSelection.ofTags(List.of("x")), EVERYWHERE), ErrorCode.UNKNOWN_TAG);
         assertThat(simulation.awaitResult(queries.count("churned OR ANY(ch*) OR ANY(\"\"*)", firstRange)))
-                .isEqualTo(new CountResponse(0, null));
-        assertThat(simulation
-                        .awaitResult(queries.count("NOT x", new ReadOptions(IdInterval.ALL, true, 5_000)))
-                        .count())
-                .isOne();
+                .isEqualTo(new CountResponse(0, null, null));
+        assertThat(simulation.awaitResult(queries.count("NOT x", new ReadOptions(IdInterval.ALL, true, 5_000))))
+                .isEqualTo(new CountResponse(1, null, List.of("x")));
+        assertThat(simulation.awaitResult(
+                        queries.count("churned OR ANY(x*)", new ReadOptions(firstRange.interval(), true, 5_000))))
+                .isEqualTo(new CountResponse(0, null, List.of("x*")));
     }
 
     @ParameterizedTest
@@ -197,7 +198,10 @@ class QueryResultsTest {
                 .containsExactly(new FailedRange(RANGE_SIZE, 2 * RANGE_SIZE, null));
         ReadOptions firstRange = new ReadOptions(new IdInterval(0, RANGE_SIZE - 1), false, 100);
         assertThat(simulation.awaitResult(queries.count("a OR b OR c", firstRange)))
-                .isEqualTo(new CountResponse(1, List.of("b")));
+                .isEqualTo(new CountResponse(1, List.of("b"), null));
+        assertThat(simulation.awaitResult(
+                        queries.count("a OR b OR c", new ReadOptions(firstRange.interval(), true, 100))))
+                .isEqualTo(new CountResponse(1, null, List.of("b")));
 
         if (isKilled) {
             cluster.restartNode(faultyNodes.getFirst());
@@ -300,7 +304,7 @@ class QueryResultsTest {
                     assertThat(simulation.awaitResult(
                                     queries.computeBreakdown("'" + audience + "'", selection, EVERYWHERE)))
                             .as("%s of %s", selection, audience)
-                            .isEqualTo(new BreakdownResponse(model.get(audience).size(), expected, null));
+                            .isEqualTo(new BreakdownResponse(model.get(audience).size(), expected, null, null));
                 }
             }
         }

@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ingest.IdScheme;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ParametersTest {
+    private static final Field<Updates> UPDATES = Fields.createUpdates(() -> IdScheme.INTEGER);
     private static final List<Field<?>> FIELDS = List.of(
-            Fields.UPDATES,
+            UPDATES,
             Fields.EXPRESSION,
             Fields.FROM_ID,
             Fields.LAST_ID,
@@ -31,7 +33,7 @@ class ParametersTest {
     void readsUpdatesInOrderWithAnyFieldOrder() {
         Updates updates = parse("""
                 {"updates": [{"user_ids": [3, "9223372036854775807", 3], "tag": "e\u0301", "op": "add"},
-                             {"op": "remove", "tag": "b", "user_ids": []}]}""").require(Fields.UPDATES);
+                             {"op": "remove", "tag": "b", "user_ids": []}]}""").require(UPDATES);
         UpdateBatch expected = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, "\u00e9", IdSet.of(3, Long.MAX_VALUE))
                 .append(UpdateBatch.Kind.REMOVE, "b")
@@ -87,8 +89,7 @@ class ParametersTest {
     void limitsPairCountAcrossUpdates() {
         String half = "{\"op\":\"add\",\"tag\":\"a\",\"user_ids\":[" + "1,".repeat(499_999) + "1]}";
         String full = "{\"updates\":[" + half + "," + half;
-        assertThat(parse(full + "]}").require(Fields.UPDATES).submittedPairCount())
-                .isEqualTo(1_000_000);
+        assertThat(parse(full + "]}").require(UPDATES).submittedPairCount()).isEqualTo(1_000_000);
         assertThatThrownBy(() -> parse(full + ",{\"user_ids\":[1]}]}")).hasMessageStartingWith("limit_exceeded");
     }
 

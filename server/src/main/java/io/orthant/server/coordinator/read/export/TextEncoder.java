@@ -3,15 +3,17 @@ package io.orthant.server.coordinator.read.export;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one decimal ID per line. Neighboring IDs share all but their last four digits, which come from a table. */
+/** Writes one ID per line. Neighboring integers share all but their last four digits, which come from a table. */
 public final class TextEncoder implements ExportEncoder {
     private static final int SUFFIX_MODULUS = 10_000;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -36,6 +38,7 @@ public final class TextEncoder implements ExportEncoder {
     private int position;
 
     private int positionCount;
+    private List<StringId> strings = List.of();
     private boolean isAtEnd;
     private long prefixBase = -SUFFIX_MODULUS;
     private int prefixLength;
@@ -62,7 +65,12 @@ public final class TextEncoder implements ExportEncoder {
                 cursor = null;
                 break;
             }
-            if (chunk.isArray()) {
+            if (chunk.hasStrings()) {
+                byte[] utf8 = strings.get(position).getUtf8();
+                System.arraycopy(utf8, 0, output, offset, utf8.length);
+                offset += utf8.length;
+                output[offset++] = '\n';
+            } else if (chunk.isArray()) {
                 offset = writeLine(output, offset, chunk.getBaseId() + chunk.getValue(position));
             } else {
                 long baseId = chunk.getBaseId() + (long) position * Long.SIZE;
@@ -80,6 +88,7 @@ public final class TextEncoder implements ExportEncoder {
             return false;
         }
         position = 0;
+        strings = chunk.readStrings();
         positionCount = chunk.isArray() ? chunk.getCardinality() : IdSet.WORD_COUNT;
         return true;
     }

@@ -2,24 +2,55 @@ package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.storage.RangeVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
-/** A tag name or the prefix of a pattern. */
-public record Operand(String name, boolean isPrefix) {
+/** A term of an expression that must match an existing tag: a name, a pattern or a tag range. */
+public record Operand(Expression.TagTerm term) {
     /** Returns the distinct operands of {@code expressions}, in an order on which all nodes agree. */
     public static List<Operand> listAll(List<Expression> expressions) {
         Set<Operand> operands = new LinkedHashSet<>();
         for (Expression expression : expressions) {
-            expression.listTags().forEach(name -> operands.add(new Operand(name, false)));
-            expression.listPrefixes().forEach(prefix -> operands.add(new Operand(prefix, true)));
+            expression.visitTagTerms(term -> operands.add(new Operand(term)));
         }
         return List.copyOf(operands);
     }
 
+    public boolean isTag() {
+        return term instanceof Expression.Tag;
+    }
+
+    public boolean existsIn(RangeVersion version) {
+        return switch (term) {
+            case Expression.Tag tag -> version.hasTag(tag.name());
+            case Expression.TagMatcher matcher ->
+                version.streamMatches(matcher).findFirst().isPresent();
+        };
+    }
+
+    /** Returns the text by which a response lists this operand. */
+    public String getName() {
+        return format(UnaryOperator.identity());
+    }
+
+    /** Returns the text for an error message. */
+    public String describe() {
+        return (term instanceof Expression.Pattern ? "the pattern " : "") + format(TagNames::describe);
+    }
+
     /** Returns an expression whose only operand is this one. */
     public String toExpression() {
-        return isPrefix ? "ANY(" + (name.isEmpty() ? "\"\"" : TagNames.quote(name)) + "*)" : TagNames.quote(name);
+        return "ANY(" + format(TagNames::quote) + ")";
+    }
+
+    private String format(UnaryOperator<String> quoter) {
+        return switch (term) {
+            case Expression.Tag tag -> quoter.apply(tag.name());
+            case Expression.Pattern pattern -> quoter.apply(pattern.prefix()) + "*";
+            case Expression.TagRange range -> quoter.apply(range.first()) + " TO " + quoter.apply(range.last());
+        };
     }
 }

@@ -3,8 +3,10 @@ package io.orthant.server.coordinator.read.service;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A job with a plan for each expression, and all that it reads. Immutable. */
@@ -27,6 +29,17 @@ record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean re
     /** Returns the operands that are looked up for the check for missing tags. */
     List<Operand> getCheckedOperands() {
         return job.operandCount() == 0 ? List.of() : operands;
+    }
+
+    /** Returns the tags that the job, and later requests under its pin, may read. */
+    TagSet getReadTags() {
+        TagSet tags = TagSet.of(new Expression.Or(
+                operands.stream().<Expression>map(Operand::term).toList()));
+        List<String> prefixes = new ArrayList<>(tags.prefixes());
+        if (job.listedPrefix() != null) {
+            prefixes.add(job.listedPrefix());
+        }
+        return new TagSet(tags.names(), prefixes);
     }
 
     /** Returns whether the job joins the pass of other counts, which reads no staged copy. */

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -11,6 +12,7 @@ import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.replica.ReadView;
 import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.replica.ViewLease;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,10 +64,35 @@ final class CompiledJobs {
         return countPlans;
     }
 
-    /** Evaluates the other jobs; the results of the count plans are in {@code counts} from {@code countOffset} on. */
-    Evaluation createEvaluation(
-            ReadView view, IdInterval interval, long[] counts, int countOffset, long costPerPlanNanos) {
-        Map<List<Long>, ReadView> stagedViews = createStagedViews(view);
+    /** Returns what the pin of the only job must keep, for the caller to release, or null if the range cannot be read. */
+    @Nullable
+    ReadView createPinnedView(ViewSource source) {
+        CompiledJob compiled = jobs.getFirst();
+        try (ViewLease lease = source.leaseView()) {
+            if (lease == null) {
+                return null;
+            }
+            try (ViewLease staged =
+                    ViewLease.of(lease.getView().withCommitted(compiled.job().committedIds()))) {
+                return staged.getView().withData(staged.getView().data().retainTags(compiled.getReadTags()));
+            }
+        } catch (UnreadableTagException e) {
+            return null;
+        }
+    }
+
+    /**
+     * Adds the other jobs to {@code task}; the values of the result are complete only once {@code task} is. The results of
+     * the count plans are in {@code counts} from {@code countOffset} on.
+     */
+    Evaluation startEvaluation(
+            EvaluationTask task,
+            ReadView view,
+            IdInterval interval,
+            long[] counts,
+            int countOffset,
+            long costPerPlanNanos) {
+        Map<List<Long>, ReadView> stagedViews = readsStagedCopies ? createStagedViews(task, view) : Map.of();
         long[] values = new long[valueCount];
         BitSet missingOperands = new BitSet();
         List<String> tagNames = List.of();
@@ -75,30 +102,34 @@ final class CompiledJobs {
         for (CompiledJob compiled : jobs) {
             RangeVersion version = getJobView(compiled, view, stagedViews).data();
             int planCount = compiled.plans().size();
+            int offset = valueIndex;
             switch (compiled.job().kind()) {
                 case COUNT -> {
                     if (compiled.sharesPass()) {
                         System.arraycopy(counts, countIndex, values, valueIndex, planCount);
                         countIndex += planCount;
                     } else {
-                        long[] ownCounts =
-                                Evaluator.getForCurrentThread().countAll(compiled.plans(), version, interval);
-                        System.arraycopy(ownCounts, 0, values, valueIndex, planCount);
+                        task.addStep(
+                                Evaluator.startCounts(compiled.plans(), version, interval),
+                                ownCounts -> System.arraycopy(ownCounts, 0, values, offset, planCount));
                     }
                 }
-                case OVERLAP -> {
-                    long[][] matrix =
-                            Evaluator.getForCurrentThread().countOverlaps(compiled.plans(), version, interval);
-                    for (int row = 0; row < planCount; row++) {
-                        System.arraycopy(matrix[row], 0, values, valueIndex + row * planCount, planCount);
-                    }
-                }
+                case OVERLAP ->
+                    task.addStep(Evaluator.startOverlaps(compiled.plans(), version, interval), matrix -> {
+                        for (int row = 0; row < planCount; row++) {
+                            System.arraycopy(matrix[row], 0, values, offset + row * planCount, planCount);
+                        }
+                    });
                 case SUGGEST_TAGS ->
                     tagNames =
                             NearMatches.findInVersion(compiled.job().arguments().getFirst(), version);
                 case MEASURE_SAVE ->
-                    values[valueIndex] =
-                            SaveCost.estimateHeapBytes(compiled.plans().getFirst(), version, interval);
+                    SaveCost.estimateHeapBytes(
+                            task,
+                            compiled.plans().getFirst(),
+                            version,
+                            interval,
+                            byteCount -> values[offset] += byteCount);
                 case READ_FENCE -> {
                     long[] fence = RestoreFence.fromMetadata(view.metadata()).toValues();
                     System.arraycopy(fence, 0, values, valueIndex, fence.length);
@@ -109,10 +140,7 @@ final class CompiledJobs {
             for (Operand operand : compiled.getCheckedOperands()) {
                 boolean isSkipped =
                         isFoundByOperand[operandIndex] && compiled.job().kind() != Job.Kind.CHECK_TAGS;
-                if (!isSkipped
-                        && (operand.isPrefix()
-                                ? version.hasTagWithPrefix(operand.name())
-                                : version.hasTag(operand.name()))) {
+                if (!isSkipped && operand.existsIn(version)) {
                     isFoundByOperand[operandIndex] = true;
                 } else {
                     missingOperands.set(operandIndex);
@@ -133,14 +161,13 @@ final class CompiledJobs {
                 RestoreVersions.readVersion(view.metadata()));
     }
 
-    /** Returns a view for each distinct {@link Job#committedIds}. Creating one copies the staged tags. */
-    private Map<List<Long>, ReadView> createStagedViews(ReadView view) {
-        if (!readsStagedCopies) {
-            return Map.of();
-        }
-        Map<List<Long>, ReadView> views = new HashMap<>();
-        jobs.forEach(compiled -> views.computeIfAbsent(compiled.job().committedIds(), view::withCommitted));
-        return views;
+    /** Returns one view for each distinct list of committed IDs, since creating one copies the staged tags. */
+    private Map<List<Long>, ReadView> createStagedViews(EvaluationTask task, ReadView view) {
+        Map<List<Long>, ReadView> stagedViews = new HashMap<>();
+        task.addCleanup(
+                () -> stagedViews.values().forEach(staged -> staged.data().release()));
+        jobs.forEach(compiled -> stagedViews.computeIfAbsent(compiled.job().committedIds(), view::withCommitted));
+        return stagedViews;
     }
 
     private static ReadView getJobView(CompiledJob compiled, ReadView view, Map<List<Long>, ReadView> stagedViews) {

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.bitmap.expression.Expression;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
@@ -30,10 +31,10 @@ final class DigestBuilder {
     static OperationDigest computeDigest(CompiledJob compiled, TagVersions versions) {
         DigestBuilder builder = new DigestBuilder(compiled.job(), versions);
         for (Operand operand : compiled.operands()) {
-            if (operand.isPrefix()) {
-                versions.forEachRecord(operand.name(), builder::addOperation);
+            if (operand.term() instanceof Expression.TagMatcher matcher) {
+                versions.forEachRecord(matcher.prefix(), builder::addOperation);
             } else {
-                builder.addOperation(operand.name(), versions.getOperationId(operand.name()));
+                builder.addOperation(operand.getName(), versions.getOperationId(operand.getName()));
             }
         }
         String listedPrefix = compiled.job().listedPrefix();

@@ -13,13 +13,12 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.runtime.Workers;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +55,11 @@ public final class FrameService {
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
 
-    /** Retries go first: their batches have already waited in one queue, and hold up all queries behind them. */
-    private final Deque<RangeTask> interactiveTasks = new ConcurrentLinkedDeque<>();
+    private final QueryScheduler interactiveScheduler;
+    private final QueryScheduler bulkScheduler;
+
+    /** Cheap counts share passes and cost about the same, so they run in order of arrival. */
+    private final QueryScheduler.Account countAccount;
 
     private int activeJobCount;
 
@@ -67,6 +69,9 @@ public final class FrameService {
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
+        bulkScheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
+        interactiveScheduler = environment.workers().getQueryScheduler(Workers.Priority.INTERACTIVE);
+        countAccount = interactiveScheduler.createAccount();
         load = new WorkerLoad(environment);
     }
 
@@ -115,15 +120,16 @@ public final class FrameService {
         }
         activeJobCount += frame.jobs().size();
         long startNanos = load.getNanoTime();
-        FrameWork work = new FrameWork(frame, call, evaluators.size(), environment.loop(), planCache, evaluations -> {
-            activeJobCount -= frame.jobs().size();
-            if (!frame.isBulk()) {
-                latencyListener.accept(load.getNanoTime() - startNanos);
-            }
-            // A finished task would keep its replica, and with it deleted files, reachable after a move.
-            latestTasks.values().removeIf(RangeTask::isTaken);
-            call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));
-        });
+        FrameWork work = new FrameWork(
+                frame, call, selectAccount(frame), evaluators.size(), environment.loop(), planCache, evaluations -> {
+                    activeJobCount -= frame.jobs().size();
+                    if (!frame.isBulk()) {
+                        latencyListener.accept(load.getNanoTime() - startNanos);
+                    }
+                    // A finished task would keep its replica, and with it deleted files, reachable after a move.
+                    latestTasks.values().removeIf(RangeTask::isTaken);
+                    call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));
+                });
         List<Runnable> delayedStarts = new ArrayList<>(0);
         for (int index = 0; index < evaluators.size(); index++) {
             FrameWork.Slot slot = new FrameWork.Slot(work, index);
@@ -144,31 +150,37 @@ public final class FrameService {
 
     /** A pinned version must include the staged copies that its job reads. Copying them is too slow for the event loop. */
     private void prepareView(Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {
-        Job job = frame.jobs().getFirst();
-        if (view == null
-                || job.pinId() == Job.NO_PIN
-                || job.committedIds().isEmpty()
-                || view.tagVersions().staged().isEmpty()) {
-            startEvaluation(frame, slot, replica, view);
-            return;
-        }
-        environment.workers().execute(frame.isBulk() ? Workers.Priority.BULK : Workers.Priority.INTERACTIVE, () -> {
-            ReadView stagedView = view.withCommitted(job.committedIds());
-            environment.loop().execute(() -> startEvaluation(frame, slot, replica, stagedView));
-        });
-    }
-
-    private void startEvaluation(
-            Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {
         if (view == null || !view.descriptor().interval().overlaps(frame.bounds())) {
             slot.complete(null);
             return;
         }
+        Job job = frame.jobs().getFirst();
+        ViewSource source =
+                job.committedIds().isEmpty() ? ViewSource.ofNewest(replica, view) : ViewSource.ofExact(view);
+        if (job.pinId() == Job.NO_PIN) {
+            startEvaluation(frame, slot, replica, view, source);
+            return;
+        }
+        environment.workers().execute(frame.isBulk() ? Workers.Priority.BULK : Workers.Priority.INTERACTIVE, () -> {
+            ReadView pinned = slot.work().compileJobs().createPinnedView(source);
+            environment.loop().execute(() -> pinView(frame, slot, replica, pinned));
+        });
+    }
+
+    private void pinView(Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {
+        if (view == null) {
+            slot.complete(null);
+            return;
+        }
+        startEvaluation(frame, slot, replica, view, ViewSource.ofExact(view));
+        IdInterval interval = view.descriptor().interval().intersect(frame.bounds());
+        pins.pinVersion(frame.jobs().getFirst().pinId(), new PinnedVersion(interval, view.appliedIndex()), view.data());
+    }
+
+    private void startEvaluation(
+            Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, ReadView view, ViewSource source) {
         IdInterval interval = view.descriptor().interval().intersect(frame.bounds());
         long pinId = frame.jobs().getFirst().pinId();
-        if (pinId != Job.NO_PIN) {
-            pins.pinVersion(pinId, new PinnedVersion(interval, view.appliedIndex()), view.data());
-        }
         long rangeId = view.descriptor().getRangeId();
         boolean isRetry = frame.targets().getFirst().isRetry();
         // A shared task moves on to later versions, in which a repeated job could meet the next save.
@@ -178,31 +190,30 @@ public final class FrameService {
                 && frame.jobs().getFirst().committedIds().isEmpty();
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
-            RangeTask task = new RangeTask(load, replica, slot, view, interval);
+            RangeTask task = new RangeTask(load, replica, slot, view, source, interval);
             if (isShareable) {
                 latestTasks.put(rangeId, task);
             }
-            if (frame.isBulk()) {
-                environment.workers().execute(Workers.Priority.BULK, task);
-            } else {
-                if (isRetry) {
-                    interactiveTasks.addFirst(task);
-                } else {
-                    interactiveTasks.addLast(task);
-                }
-                environment.workers().execute(Workers.Priority.INTERACTIVE, this::runInteractiveTask);
-            }
+            slot.work().getAccount().submitTask(frame.isBulk() ? task : () -> runInteractiveSlice(task));
         }
     }
 
-    /** A worker calls it. */
-    private void runInteractiveTask() {
-        RangeTask task = interactiveTasks.remove();
-        if (task.getJobCount() >= MIN_LONG_TASK_JOB_COUNT) {
-            environment.workers().runOnOwnCpu(task);
-        } else {
-            task.run();
+    /** A new account goes first. Retries get one: they have already waited once, and hold up the batches behind them. */
+    private QueryScheduler.Account selectAccount(Request.Frame frame) {
+        if (frame.isBulk()) {
+            return bulkScheduler.createAccount();
         }
+        return frame.targets().getFirst().isRetry() ? interactiveScheduler.createAccount() : countAccount;
+    }
+
+    /** A worker calls it. */
+    private boolean runInteractiveSlice(RangeTask task) {
+        if (task.getJobCount() < MIN_LONG_TASK_JOB_COUNT) {
+            return task.runSlice();
+        }
+        boolean[] hasEnded = new boolean[1];
+        environment.workers().runOnOwnCpu(() -> hasEnded[0] = task.runSlice());
+        return hasEnded[0];
     }
 
     private List<LocalReplica> findOverlapping(IdInterval interval) {

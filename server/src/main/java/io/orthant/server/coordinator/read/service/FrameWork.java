@@ -5,6 +5,7 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.QueryScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +27,7 @@ final class FrameWork {
 
     private final List<Job> jobs;
     private final RpcServer.ActiveCall call;
+    private final QueryScheduler.Account account;
     private final EventLoop loop;
     private final PlanCache planCache;
     private final Consumer<List<Evaluation>> callback;
@@ -36,11 +38,13 @@ final class FrameWork {
     FrameWork(
             Request.Frame frame,
             RpcServer.ActiveCall call,
+            QueryScheduler.Account account,
             int rangeCount,
             EventLoop loop,
             PlanCache planCache,
             Consumer<List<Evaluation>> callback) {
         this.call = call;
+        this.account = account;
         this.loop = loop;
         this.planCache = planCache;
         this.callback = callback;
@@ -51,6 +55,10 @@ final class FrameWork {
 
     boolean isAbandoned() {
         return call.isAbandoned();
+    }
+
+    QueryScheduler.Account getAccount() {
+        return account;
     }
 
     int getJobCount() {

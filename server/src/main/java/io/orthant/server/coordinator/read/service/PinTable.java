@@ -3,9 +3,10 @@ package io.orthant.server.coordinator.read.service;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
-import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps evaluated versions for the later requests of a page, export or breakdown (I3). Only the event loop may call it.
  *
  * <p>A pin may vanish at any time; its coordinator then reads the range again or fails. That is what bounds it (I8): by
- * count, by expiry, and by a soft reference, since only the collector knows how much of a version's heap is shared.
+ * count, by expiry, and by the budget of native memory, since updates copy the blocks that a pin holds.
  */
 public final class PinTable {
     /** A reader may stall this long. It also delays the release of files that a compaction has replaced. */
@@ -25,11 +26,14 @@ public final class PinTable {
     /** 300 exports of 400 ranges each, all evaluated here; about 20 MB of entries. */
     private static final int MAX_VERSION_COUNT = 131_072;
 
+    private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final class Pin {
-        final Map<PinnedVersion, SoftReference<RangeVersion>> versions = new HashMap<>();
+        final Map<PinnedVersion, RangeVersion> versions = new HashMap<>();
         long expiryNanos;
     }
 
+    private final Environment environment;
     private final EventLoop loop;
 
     /** In order of expiry. */
@@ -37,34 +41,42 @@ public final class PinTable {
 
     private int versionCount;
 
-    public PinTable(EventLoop loop) {
-        this.loop = loop;
+    public PinTable(Environment environment) {
+        this.environment = environment;
+        loop = environment.loop();
     }
 
     public void start(Transport transport) {
-        transport.register(Message.RenewPin.class, (_, message) -> {
-            Pin pin = renewPin(message.pinId());
-            if (pin != null) {
-                // Reading a soft reference resets its age for the collector.
-                pin.versions.values().forEach(SoftReference::get);
+        transport.register(Message.RenewPin.class, (_, message) -> renewPin(message.pinId()));
+        transport.register(Message.ReleasePin.class, (_, message) -> releasePin(message.pinId()));
+        loop.repeat(CHECK_PERIOD_NANOS, () -> {
+            evictPins();
+            // The oldest pins hold the most copies.
+            for (int count = environment.nativeHeap().isExhausted() ? Math.ceilDiv(pinsById.size(), 8) : 0;
+                    count > 0;
+                    count--) {
+                releasePin(pinsById.firstEntry().getKey());
             }
         });
-        transport.register(Message.ReleasePin.class, (_, message) -> releasePin(message.pinId()));
-        loop.repeat(EXPIRY_NANOS / 8, this::evictPins);
     }
 
+    /** Takes over a reference to {@code version}. */
     void pinVersion(long pinId, PinnedVersion key, RangeVersion version) {
-        if (pinsById.computeIfAbsent(pinId, _ -> new Pin()).versions.put(key, new SoftReference<>(version)) == null) {
+        RangeVersion replaced =
+                pinsById.computeIfAbsent(pinId, _ -> new Pin()).versions.put(key, version);
+        if (replaced == null) {
             versionCount++;
+        } else {
+            replaced.release();
         }
         renewPin(pinId);
         evictPins();
     }
 
+    /** The caller must retain the version to use it after the current task of the event loop. */
     public @Nullable RangeVersion findVersion(long pinId, PinnedVersion key) {
         Pin pin = renewPin(pinId);
-        SoftReference<RangeVersion> reference = pin == null ? null : pin.versions.get(key);
-        return reference == null ? null : reference.get();
+        return pin == null ? null : pin.versions.get(key);
     }
 
     private @Nullable Pin renewPin(long pinId) {
@@ -80,6 +92,9 @@ public final class PinTable {
         Pin pin = pinsById.remove(pinId);
         if (pin != null) {
             versionCount -= pin.versions.size();
+            environment
+                    .workers()
+                    .execute(Workers.Priority.WRITE, () -> pin.versions.values().forEach(RangeVersion::release));
         }
     }
 

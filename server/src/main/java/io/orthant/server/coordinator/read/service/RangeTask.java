@@ -3,11 +3,14 @@ package io.orthant.server.coordinator.read.service;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.ViewLease;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Evaluates one version of one range for one or more frames. Frames that arrive while the task waits for a worker join
  * it, so that under load the counts of many frames share one pass over the range.
  */
-final class RangeTask implements Runnable {
+final class RangeTask extends EvaluationTask {
     /** The jobs of a task all end with it. In an overload, longer tasks would let all of them time out. */
     private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
@@ -23,12 +26,24 @@ final class RangeTask implements Runnable {
     private final LocalReplica replica;
     private final IdInterval interval;
     private final List<FrameWork.Slot> slots = new ArrayList<>(2);
+    private final Map<FrameWork.Slot, Evaluation> evaluations = new HashMap<>();
+    private final List<Plan> plans = new ArrayList<>();
+    private long sliceStartNanos;
+    private long earlierSliceNanos;
     private int jobCount;
+    private ViewSource source;
 
-    /** Null once a worker has taken the task. */
+    /** The freshness that the frames require; its data is not retained. Null once a worker has taken the task. */
     private @Nullable ReadView view;
 
-    RangeTask(WorkerLoad load, LocalReplica replica, FrameWork.Slot slot, ReadView view, IdInterval interval) {
+    RangeTask(
+            WorkerLoad load,
+            LocalReplica replica,
+            FrameWork.Slot slot,
+            ReadView view,
+            ViewSource source,
+            IdInterval interval) {
+        this.source = source;
         this.load = load;
         this.replica = replica;
         this.view = view;
@@ -37,7 +52,7 @@ final class RangeTask implements Runnable {
         jobCount = slot.work().getJobCount();
     }
 
-    /** Adds a frame. The earlier frames move to its version, which is at least as fresh as theirs. */
+    /** Adds a frame to a task of {@link ViewSource#ofNewest}. The earlier frames move to its version, which is at least as fresh as theirs. */
     synchronized boolean tryJoin(FrameWork.Slot slot, ReadView newView, IdInterval newInterval) {
         if (view == null
                 || jobCount + slot.work().getJobCount() > getMaxJobCount()
@@ -47,38 +62,73 @@ final class RangeTask implements Runnable {
             return false;
         }
         view = newView;
+        source = ViewSource.ofNewest(replica, newView);
         slots.add(slot);
         jobCount += slot.work().getJobCount();
         return true;
     }
 
     @Override
-    public void run() {
-        ReadView taken = takeView();
-        long startNanos = load.getNanoTime();
+    public boolean runSlice() {
+        sliceStartNanos = load.getNanoTime();
+        boolean hasEnded = super.runSlice();
+        long sliceNanos = load.getNanoTime() - sliceStartNanos;
+        earlierSliceNanos += sliceNanos;
+        load.addBusyTime(sliceNanos);
+        replica.recordEvaluation(sliceNanos);
+        return hasEnded;
+    }
+
+    @Override
+    void startTask() {
+        ViewLease lease = takeSource().leaseView();
+        if (lease == null) {
+            return;
+        }
+        addCleanup(lease::close);
         List<FrameWork.Slot> liveSlots = new ArrayList<>(slots.size());
-        List<Plan> plans = new ArrayList<>(jobCount);
         for (FrameWork.Slot slot : slots) {
-            if (slot.work().isAbandoned()) {
-                slot.complete(null);
-            } else {
+            if (!slot.work().isAbandoned()) {
                 liveSlots.add(slot);
                 plans.addAll(slot.work().compileJobs().getCountPlans());
             }
         }
-        slots.clear();
-        long[] counts =
-                plans.isEmpty() ? new long[0] : Evaluator.getForCurrentThread().countAll(plans, taken.data(), interval);
-        long costPerPlanNanos = (load.getNanoTime() - startNanos) / load.getWorkerCount() / Math.max(1, plans.size());
+        if (plans.isEmpty()) {
+            startEvaluations(liveSlots, lease.getView(), new long[0]);
+        } else {
+            addStep(
+                    Evaluator.startCounts(plans, lease.getView().data(), interval),
+                    counts -> startEvaluations(liveSlots, lease.getView(), counts));
+        }
+    }
+
+    private void startEvaluations(List<FrameWork.Slot> liveSlots, ReadView leasedView, long[] counts) {
+        long elapsedNanos = earlierSliceNanos + load.getNanoTime() - sliceStartNanos;
+        load.recordPass(elapsedNanos, plans.size());
+        long costPerPlanNanos = elapsedNanos / load.getWorkerCount() / Math.max(1, plans.size());
         int countOffset = 0;
         for (FrameWork.Slot slot : liveSlots) {
             CompiledJobs jobs = slot.work().compileJobs();
-            slot.complete(jobs.createEvaluation(taken, interval, counts, countOffset, costPerPlanNanos));
+            evaluations.put(
+                    slot, jobs.startEvaluation(this, leasedView, interval, counts, countOffset, costPerPlanNanos));
             countOffset += jobs.getCountPlans().size();
         }
-        long elapsedNanos = load.getNanoTime() - startNanos;
-        replica.recordEvaluation(elapsedNanos);
-        load.recordTask(elapsedNanos, plans.size());
+    }
+
+    @Override
+    boolean isAbandoned() {
+        for (FrameWork.Slot slot : slots) {
+            if (!slot.work().isAbandoned()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    void finishTask(boolean isComplete) {
+        slots.forEach(slot -> slot.complete(isComplete ? evaluations.get(slot) : null));
+        slots.clear();
     }
 
     synchronized int getJobCount() {
@@ -93,9 +143,8 @@ final class RangeTask implements Runnable {
         return Math.min(Evaluator.MAX_SHARED_PLANS, MAX_ESTIMATED_NANOS / load.getNanosPerPlan());
     }
 
-    private synchronized ReadView takeView() {
-        ReadView taken = Objects.requireNonNull(view);
+    private synchronized ViewSource takeSource() {
         view = null;
-        return taken;
+        return source;
     }
 }

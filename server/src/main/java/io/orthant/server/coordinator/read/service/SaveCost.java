@@ -3,13 +3,12 @@ package io.orthant.server.coordinator.read.service;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.Selection;
-import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The limits of a save. Once it is in the log, every replica must evaluate it and hold its result on the heap, whatever that
@@ -19,16 +18,11 @@ public final class SaveCost {
     /** A range applies no other write while it evaluates a save, and clients retry a write for 30 s. */
     public static final int MAX_TRIAL_MILLIS = 10_000;
 
-    /** A container's header, its log and its share of the delta's tree. */
-    private static final int HEAP_BYTES_PER_CHUNK = 80;
-
-    /** The audience exists twice, as a set of IDs and in the delta. */
+    /** The audience's rows exist twice while their set is built. */
     private static final int COPY_COUNT = 2;
 
     /** With the other deltas, this leaves half of the heap free. */
     private static final int HEAP_DIVISOR = 4;
-
-    private static final int PAGE_BYTES = 256 << 10;
 
     private SaveCost() {}
 
@@ -46,17 +40,10 @@ public final class SaveCost {
         }
     }
 
-    static long estimateHeapBytes(Plan plan, RangeVersion version, IdInterval interval) {
-        long byteCount = 0;
-        for (Long fromId = interval.firstId(); fromId != null; ) {
-            Selection page = Evaluator.getForCurrentThread()
-                    .select(plan, version, new IdInterval(fromId, interval.lastId()), Long.MAX_VALUE, PAGE_BYTES);
-            byteCount += (long) COPY_COUNT * page.ids().getByteCount();
-            for (IdSet.Cursor chunks = page.ids().openCursor(); chunks.next(); ) {
-                byteCount += HEAP_BYTES_PER_CHUNK;
-            }
-            fromId = page.nextId();
-        }
-        return byteCount;
+    static void estimateHeapBytes(
+            EvaluationTask task, Plan plan, RangeVersion version, IdInterval interval, LongConsumer listener) {
+        task.addStep(
+                Evaluator.startRows(plan, version, interval),
+                rows -> listener.accept((long) COPY_COUNT * rows.getByteCount()));
     }
 }

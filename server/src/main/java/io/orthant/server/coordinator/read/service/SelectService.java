@@ -11,6 +11,7 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.runtime.Workers;
 import java.util.stream.LongStream;
 
@@ -21,10 +22,12 @@ public final class SelectService {
 
     private final Environment environment;
     private final PinTable pins;
+    private final QueryScheduler scheduler;
 
     public SelectService(Environment environment, PinTable pins) {
         this.environment = environment;
         this.pins = pins;
+        scheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
     }
 
     public void handleRequest(Request.SelectIds request, RpcServer.ActiveCall call) {
@@ -33,18 +36,34 @@ public final class SelectService {
             call.respond(new Response.Refusal());
             return;
         }
-        environment.workers().execute(Workers.Priority.BULK, () -> {
-            Response response = call.isAbandoned() ? new Response.Refusal() : selectIds(request, version);
-            environment.loop().execute(() -> call.respond(response));
+        version.retain();
+        scheduler.createAccount().submitTask(new EvaluationTask() {
+            private Response response = new Response.Refusal();
+
+            @Override
+            void startTask() {
+                addCleanup(version::release);
+                Plan plan = Plan.compile(ExpressionParser.parse(request.expression()));
+                IdInterval interval = new IdInterval(
+                        request.fromId(), request.version().interval().lastId());
+                addStep(
+                        Evaluator.startSelection(plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES),
+                        selection -> response = encodeBlock(request, selection));
+            }
+
+            @Override
+            boolean isAbandoned() {
+                return call.isAbandoned();
+            }
+
+            @Override
+            void finishTask(boolean isComplete) {
+                environment.loop().execute(() -> call.respond(response));
+            }
         });
     }
 
-    private static Response selectIds(Request.SelectIds request, RangeVersion version) {
-        Plan plan = Plan.compile(ExpressionParser.parse(request.expression()));
-        IdInterval interval =
-                new IdInterval(request.fromId(), request.version().interval().lastId());
-        Selection selection =
-                Evaluator.getForCurrentThread().select(plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES);
+    private static Response encodeBlock(Request.SelectIds request, Selection selection) {
         if (!request.isSummary()) {
             return new Response.IdBlock(selection.ids().toBytes(), new long[0], selection.nextId());
         }

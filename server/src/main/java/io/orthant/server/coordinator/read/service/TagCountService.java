@@ -1,10 +1,5 @@
 package io.orthant.server.coordinator.read.service;
 
-import io.orthant.bitmap.evaluation.Audience;
-import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.TagCounts;
-import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -12,6 +7,7 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -33,18 +29,17 @@ public final class TagCountService {
     /** A query for at most this many tags needs little memory, and does not queue behind wide ones. */
     public static final int MAX_NARROW_TAG_COUNT = 2_048;
 
-    /** About 3 ms of work if all of them are dense. */
-    private static final int LISTED_TAGS_PER_TASK = 256;
-
     private final Environment environment;
     private final PinTable pins;
     private final RpcClient rpc;
+    private final QueryScheduler scheduler;
     private final AsyncSemaphore wideEvaluations;
 
     public TagCountService(Environment environment, PinTable pins, RpcClient rpc) {
         this.environment = environment;
         this.pins = pins;
         this.rpc = rpc;
+        scheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
         wideEvaluations = new AsyncSemaphore(environment.loop(), MAX_WIDE_EVALUATIONS);
     }
 
@@ -64,6 +59,7 @@ public final class TagCountService {
         private final Request.TagQuery query;
         private final RpcServer.ActiveCall call;
         private final ArrayDeque<PinnedVersion> waitingVersions;
+        private final QueryScheduler.Account account = scheduler.createAccount();
         private Response.TagTotals totals = TagTotalsBuilder.EMPTY;
         private Runnable permitReleaser = () -> {};
         private int pendingInputCount;
@@ -123,11 +119,8 @@ public final class TagCountService {
                     break;
                 }
                 activeRangeCount++;
-                environment.workers().execute(Workers.Priority.BULK, () -> {
-                    Plan plan = Plan.compile(ExpressionParser.parse(query.expression()));
-                    Audience audience = Evaluator.getForCurrentThread().materialize(plan, version, key.interval());
-                    countNextTags(audience, new TagTotalsBuilder(), query.fromTag());
-                });
+                account.submitTask(new TagCountTask(
+                        query, version.retain(), key.interval(), this::isAbandoned, this::finishRange));
             }
             if (activeRangeCount == 0) {
                 permitReleaser.run();
@@ -135,29 +128,13 @@ public final class TagCountService {
             }
         }
 
-        /** Runs on a worker, for a few milliseconds at a time, so that interactive counts get their turn. */
-        private void countNextTags(Audience audience, TagTotalsBuilder builder, @Nullable String fromTag) {
-            Evaluator evaluator = Evaluator.getForCurrentThread();
-            List<String> listedTags = query.tags();
-            String nextTag;
-            if (listedTags == null) {
-                long minCount = query.pruningDivisor() == 0 ? 0 : audience.getCardinality() / query.pruningDivisor();
-                TagCounts page = evaluator.countTags(
-                        audience, query.prefix(), fromTag, query.limit() - builder.getTagCount(), minCount);
-                builder.recordOmission(page.omittedBound());
-                builder.addTags(page.tags(), page.counts());
-                nextTag = builder.getTagCount() < query.limit() ? page.nextTag() : null;
+        /** Runs on a worker. */
+        private void finishRange(Response.@Nullable TagTotals rangeTotals) {
+            if (rangeTotals == null) {
+                hasFailed = true;
             } else {
-                int end = Math.min(listedTags.size(), builder.getTagCount() + LISTED_TAGS_PER_TASK);
-                List<String> page = listedTags.subList(builder.getTagCount(), end);
-                builder.addTags(page, evaluator.countTags(audience, page));
-                nextTag = end < listedTags.size() ? listedTags.get(end) : null;
+                addTotals(rangeTotals);
             }
-            if (nextTag != null && !isAbandoned()) {
-                environment.workers().execute(Workers.Priority.BULK, () -> countNextTags(audience, builder, nextTag));
-                return;
-            }
-            addTotals(builder.build(audience.getCardinality()));
             environment.loop().execute(() -> {
                 activeRangeCount--;
                 startRanges();

@@ -45,8 +45,7 @@ final class WorkerLoad {
     }
 
     /** Any thread may call it; a race loses a sample. */
-    void recordTask(long nanos, int planCount) {
-        addBusyTime(nanos);
+    void recordPass(long nanos, int planCount) {
         long previousNanos = nanosPerPlan;
         nanosPerPlan =
                 Math.max(1, (previousNanos * PLAN_SAMPLE_COUNT + nanos) / (PLAN_SAMPLE_COUNT + Math.max(1, planCount)));

@@ -1,0 +1,70 @@
+package io.orthant.benchmarks.peers;
+
+import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.Query;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
+import io.orthant.bitmap.storage.TagView;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** The roofline of a count: it finds the resident tags and reads each of their cache lines once, but computes nothing. */
+record OperandLoader(OrthantEngine orthant) implements Engine {
+    @Override
+    public String getName() {
+        return "Only loading";
+    }
+
+    @Override
+    public Map<String, ToLongFunction<Query>> getStrategies() {
+        return Map.of("streams", this::loadOperands);
+    }
+
+    @Override
+    public boolean returnsCounts() {
+        return false;
+    }
+
+    @Override
+    public double getBytesPerPair() {
+        return orthant.getBytesPerPair();
+    }
+
+    private long loadOperands(Query query) {
+        TagKey[] keys = Arrays.stream(query.listRanks())
+                .mapToObj(Dataset::getTagName)
+                .map(TagKey::of)
+                .toArray(TagKey[]::new);
+        long sum = 0;
+        try (TagView view = new TagView()) {
+            for (RangeVersion version : orthant.getVersions()) {
+                sum += version.prefetchEntries(keys);
+                for (TagKey key : keys) {
+                    view.open(version, key);
+                    sum += loadExtent(view.getAddress(), (int) view.getByteCount());
+                }
+            }
+        }
+        return sum;
+    }
+
+    /** Several streams with one instruction per cache line keep the most lines in flight (journal/evaluator.md). */
+    private static int loadExtent(long address, int byteCount) {
+        long part = byteCount < 4 * Bitsets.BYTES ? 0 : (byteCount / 8 & -Bitsets.ALIGNMENT) - Bitsets.ALIGNMENT;
+        int sum = 0;
+        for (int index = 0, end = (int) part / Integer.BYTES; index < end; index += Bitsets.ALIGNMENT / Integer.BYTES) {
+            sum |= Memory.getInt(address, index)
+                    | Memory.getInt(address + part, index)
+                    | Memory.getInt(address + 2 * part, index)
+                    | Memory.getInt(address + 3 * part, index)
+                    | Memory.getInt(address + 4 * part, index)
+                    | Memory.getInt(address + 5 * part, index)
+                    | Memory.getInt(address + 6 * part, index)
+                    | Memory.getInt(address + 7 * part, index);
+        }
+        return sum | Memory.touch(address + 8 * part, byteCount - 8 * (int) part);
+    }
+}

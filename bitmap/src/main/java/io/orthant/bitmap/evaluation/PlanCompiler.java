@@ -1,0 +1,161 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.storage.TagKey;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Translates an expression into steps. Registers form a stack: a method that is given a register may also overwrite all
+ * higher ones.
+ */
+final class PlanCompiler {
+    final List<Step> steps = new ArrayList<>();
+    int registerCount = Window.MASK_REGISTER + 1;
+    boolean readsKnownUsers;
+
+    /** Returns an intersection that equals {@code expression} once the steps have run. */
+    Intersection compileIntersection(Expression expression, int firstRegister) {
+        Set<Expression> included = new LinkedHashSet<>();
+        List<Expression> excluded = new ArrayList<>();
+        collectFactors(expression, included, excluded);
+        // Every tag is a subset of the known users, so those are read only if nothing else bounds the result.
+        if (!isBounded(included)) {
+            included.add(new Expression.All());
+        }
+        List<Expression> factors = new ArrayList<>(included);
+        if (!excluded.isEmpty()) {
+            factors.add(new Expression.Or(excluded));
+        }
+        List<Clause> clauses = new ArrayList<>();
+        int register = firstRegister;
+        for (int index = 0; index < factors.size(); index++) {
+            if (clauses.size() == Intersection.MAX_CLAUSES) {
+                addStep(new Intersection(clauses).createStep(firstRegister, false), firstRegister);
+                clauses = new ArrayList<>(List.of(Clause.ofRegisters(firstRegister)));
+                register = firstRegister + 1;
+            }
+            if (factors.get(index) instanceof Expression.Sample sample) {
+                addStep(SampleStep.create(sample, register), register);
+                clauses.add(Clause.ofRegisters(register));
+            } else {
+                clauses.add(compileUnion(factors.get(index), register, index == included.size()));
+            }
+            register += clauses.getLast().registers().size();
+        }
+        return new Intersection(clauses);
+    }
+
+    /** The hash of a sample also selects rows that belong to no known user. */
+    private static boolean isBounded(Set<Expression> factors) {
+        for (Expression factor : factors) {
+            if (!(factor instanceof Expression.Sample)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void collectFactors(Expression expression, Set<Expression> included, List<Expression> excluded) {
+        switch (expression) {
+            case Expression.All _ -> {}
+            case Expression.And and -> and.operands().forEach(operand -> collectFactors(operand, included, excluded));
+            case Expression.Not(Expression.Not(Expression operand)) -> collectFactors(operand, included, excluded);
+            case Expression.Not not -> excluded.add(not.operand());
+            default -> included.add(expression);
+        }
+    }
+
+    /** Returns a clause of a few tags, and of {@code register} if other terms have been accumulated there. */
+    private Clause compileUnion(Expression expression, int register, boolean isExcluded) {
+        Set<TagKey> tagSet = new LinkedHashSet<>();
+        Set<Expression> others = new LinkedHashSet<>();
+        collectTerms(expression, tagSet, others);
+        List<TagKey> tags = List.copyOf(tagSet);
+        if (others.isEmpty() && tags.size() <= Clause.MAX_TAGS) {
+            return new Clause(tags, List.of(), isExcluded);
+        }
+        Function<List<TagKey>, Step> tagAdder =
+                group -> createUnionStep(new Clause(group, List.of(register), false), register);
+        Expression first = others.stream()
+                .filter(term -> !(term instanceof Expression.TagMatcher))
+                .findFirst()
+                .orElse(null);
+        if (first == null) {
+            addStep(Step.fillRegister(register, 0), register);
+        } else {
+            compileInto(first, register);
+            others.remove(first);
+        }
+        for (Expression term : others) {
+            if (term instanceof Expression.TagMatcher matcher) {
+                steps.add(new PatternStep(matcher, tagAdder));
+            } else {
+                compileInto(term, register + 1);
+                steps.add(createUnionStep(Clause.ofRegisters(register, register + 1), register));
+            }
+        }
+        int directCount = Math.min(tags.size(), Clause.MAX_TAGS);
+        addGroupSteps(tags.subList(directCount, tags.size()), tagAdder);
+        return new Clause(tags.subList(0, directCount), List.of(register), isExcluded);
+    }
+
+    private void collectTerms(Expression expression, Set<TagKey> tags, Set<Expression> others) {
+        if (expression instanceof Expression.Tag tag) {
+            tags.add(TagKey.of(tag.name()));
+        } else if (expression instanceof Expression.All) {
+            tags.add(TagKey.KNOWN_USERS);
+            readsKnownUsers = true;
+        } else if (expression instanceof Expression.Or
+                || (expression instanceof Expression.AtLeast atLeast && atLeast.threshold() == 1)) {
+            expression.getChildren().forEach(operand -> collectTerms(operand, tags, others));
+        } else {
+            others.add(expression);
+        }
+    }
+
+    private void compileInto(Expression expression, int register) {
+        switch (expression) {
+            case Expression.Xor xor -> compileCounter(Counter.ofParity(register), xor.operands(), register);
+            case Expression.AtLeast(int threshold, List<Expression> operands)
+            when threshold > 1 -> compileCounter(Counter.ofThreshold(register, threshold), operands, register);
+            default -> addStep(compileIntersection(expression, register).createStep(register, false), register);
+        }
+    }
+
+    private void compileCounter(Counter counter, List<Expression> operands, int register) {
+        int freeRegister = register + counter.getRegisterCount();
+        counter.createResetSteps().forEach(step -> addStep(step, freeRegister - 1));
+        Function<List<TagKey>, Step> tagAdder = group -> counter.createAdditionStep(Clause.ofTags(group));
+        List<TagKey> tags = new ArrayList<>();
+        for (Expression operand : operands) {
+            switch (operand) {
+                case Expression.Tag tag -> tags.add(TagKey.of(tag.name()));
+                case Expression.TagMatcher matcher -> steps.add(new PatternStep(matcher, tagAdder));
+                default -> {
+                    compileInto(operand, freeRegister);
+                    steps.add(counter.createAdditionStep(Clause.ofRegisters(freeRegister)));
+                }
+            }
+        }
+        addGroupSteps(tags, tagAdder);
+    }
+
+    private void addGroupSteps(List<TagKey> tags, Function<List<TagKey>, Step> stepFactory) {
+        for (int from = 0; from < tags.size(); from += Clause.MAX_TAGS) {
+            steps.add(stepFactory.apply(tags.subList(from, Math.min(tags.size(), from + Clause.MAX_TAGS))));
+        }
+    }
+
+    private void addStep(Step step, int highestRegister) {
+        steps.add(step);
+        registerCount = Math.max(registerCount, highestRegister + 1);
+    }
+
+    private static Step createUnionStep(Clause clause, int register) {
+        return new Intersection(List.of(clause)).createStep(register, false);
+    }
+}

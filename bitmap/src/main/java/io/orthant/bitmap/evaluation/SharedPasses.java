@@ -1,0 +1,118 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.storage.RangeVersion;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts many plans tile by tile, so that a bitset which several of them read comes from memory once. A plan that needs
+ * registers gets a pass of its own.
+ */
+final class SharedPasses implements Step.Operation {
+    /** Bounds the open tags and merged lists of a pass. */
+    static final int MAX_PLANS = 256;
+
+    /** Bounds the cold tags that a pass keeps in memory at once, to a few dozen. */
+    private static final long MAX_OPENING_COST = 2 * Costs.SLICE;
+
+    /** With more plans, the bitsets of a full span would evict each other from the CPU caches. */
+    private static final int MAX_PLANS_WITH_FULL_SPANS = 64;
+
+    private final Workspace workspace;
+    private final Workspace.Mark mark;
+    private final List<Plan> plans;
+    private final RangeVersion version;
+    private final IdInterval interval;
+    private final long[] counts;
+
+    /** The indexes of the plans, first those that can share a pass. */
+    private final int[] order;
+
+    private int nextPosition;
+    private Step.Operation pass = FINISHED;
+
+    SharedPasses(Workspace workspace, List<Plan> plans, RangeVersion version, IdInterval interval, long[] counts) {
+        this.workspace = workspace;
+        this.plans = plans;
+        this.version = version;
+        this.interval = interval;
+        this.counts = counts;
+        mark = workspace.createMark();
+        order = new int[plans.size()];
+        for (int index = 0, first = 0, last = order.length - 1; index < order.length; index++) {
+            order[plans.get(index).preparation.isEmpty() ? first++ : last--] = index;
+        }
+    }
+
+    @Override
+    public boolean advance() {
+        if (pass.advance()) {
+            return true;
+        }
+        if (nextPosition == order.length) {
+            return false;
+        }
+        workspace.releaseTo(mark);
+        pass = startPass();
+        return true;
+    }
+
+    private Pass startPass() {
+        int firstPosition = nextPosition;
+        Plan firstPlan = plans.get(order[firstPosition]);
+        Window window = new Window(workspace, version, interval, firstPlan.registerCount);
+        long maxCost = workspace.cost + MAX_OPENING_COST;
+        List<Union[]> roots = new ArrayList<>();
+        do {
+            roots.add(plans.get(order[nextPosition++]).root.open(window, true));
+        } while (nextPosition < order.length
+                && roots.size() < MAX_PLANS
+                && workspace.cost < maxCost
+                && plans.get(order[nextPosition]).preparation.isEmpty());
+        List<Step> steps = new ArrayList<>(firstPlan.preparation);
+        steps.add(_ -> new WindowCounts(window, roots, firstPosition));
+        return new Pass(window, steps);
+    }
+
+    /** Gives each plan its turn at one tile, and then moves to the next tile. */
+    private final class WindowCounts implements Step.Operation {
+        /** Returning after each turn would cost more than a sparse turn does. */
+        private static final long UNIT_COST = Costs.SLICE / 20;
+
+        private final Window window;
+        private final List<Union[]> roots;
+        private final int firstPosition;
+        private final int spanTiles;
+        private final Scan[] scans;
+        private int tile;
+        private int turn;
+
+        WindowCounts(Window window, List<Union[]> roots, int firstPosition) {
+            this.window = window;
+            this.roots = roots;
+            this.firstPosition = firstPosition;
+            spanTiles = roots.size() <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
+            scans = new Scan[roots.size()];
+            tile = window.fromTile;
+        }
+
+        @Override
+        public boolean advance() {
+            for (long maxCost = workspace.cost + UNIT_COST; tile < window.toTile && workspace.cost < maxCost; ) {
+                if (tile == window.fromTile) {
+                    scans[turn] = Scan.create(window, roots.get(turn), spanTiles);
+                }
+                if (scans[turn].getNextTile() == tile) {
+                    counts[order[firstPosition + turn]] += scans[turn].advance(0);
+                }
+                if (++turn == scans.length) {
+                    turn = 0;
+                    tile++;
+                }
+            }
+            return tile < window.toTile;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.storage.RangeVersion;
+import org.jspecify.annotations.Nullable;
+
+/** The consecutive tiles that a pass is evaluating, and the registers that hold intermediate results for them. */
+final class Window {
+    /** Holds the rows of the queried interval if {@link #hasMask}. */
+    static final int MASK_REGISTER = 0;
+
+    /** Bounds the merged lists of a shared pass, and the work between two chances to pause. */
+    static final int MAX_TILES = 64;
+
+    /** All registers together fit a typical L2 cache. */
+    private static final int MAX_REGISTER_TILES = 192;
+
+    final Workspace workspace;
+    final RangeVersion version;
+    final long registerStride;
+
+    int fromTile;
+    int toTile;
+
+    private final int rangeTileCount;
+    private final int maxTileCount;
+    private final long registers;
+
+    /** At the first tile of the next window, if {@link #hasMaskTile}. */
+    private final IdSet.@Nullable Cursor mask;
+
+    private boolean hasMaskTile;
+
+    /** @param registerCount includes {@link #MASK_REGISTER} */
+    Window(Workspace workspace, RangeVersion version, IdInterval interval, int registerCount) {
+        this.workspace = workspace;
+        this.version = version;
+        rangeTileCount = version.getTileCount();
+        maxTileCount = Math.clamp(Math.min(MAX_REGISTER_TILES / registerCount, rangeTileCount), 1, MAX_TILES);
+        registerStride = (long) maxTileCount * Bitsets.BYTES + Scratch.PADDING_BYTES;
+        mask = interval.contains(version.getInterval())
+                ? null
+                : selectRows(version, interval).openCursor();
+        hasMaskTile = mask != null && mask.next();
+        registers = mask == null && registerCount == 1 ? 0 : workspace.scratch.allocate(registerCount * registerStride);
+    }
+
+    boolean hasMask() {
+        return mask != null;
+    }
+
+    int getTileCount() {
+        return toTile - fromTile;
+    }
+
+    /** Returns the address that row 0 of a register would have. Only the tiles of this window exist. */
+    long locateRegister(int register) {
+        return locateTile(register, 0);
+    }
+
+    long locateTile(int register, int tile) {
+        return registers + register * registerStride + (long) (tile - fromTile) * Bitsets.BYTES;
+    }
+
+    /** Moves to the next tiles with rows of the interval, and returns whether there are any. */
+    boolean advance() {
+        if (mask == null) {
+            fromTile = toTile;
+            toTile = Math.min(rangeTileCount, fromTile + maxTileCount);
+        } else {
+            fromTile = hasMaskTile ? (int) mask.getChunkIndex() : toTile;
+            long[] words = new long[Bitsets.WORDS];
+            int limit = Math.min(rangeTileCount, fromTile + maxTileCount);
+            for (toTile = fromTile; hasMaskTile && mask.getChunkIndex() == toTile && toTile < limit; toTile++) {
+                mask.copyWords(words);
+                Memory.write(locateTile(MASK_REGISTER, toTile), words);
+                workspace.cost += Costs.BITSET_TILE;
+                hasMaskTile = mask.next();
+            }
+        }
+        return fromTile < toTile;
+    }
+
+    private static IdSet selectRows(RangeVersion version, IdInterval interval) {
+        IdInterval clipped = interval.intersect(version.getInterval());
+        return clipped.isEmpty() ? IdSet.EMPTY : version.getDictionary().selectRows(clipped);
+    }
+}

@@ -1,0 +1,193 @@
+package io.orthant.bitmap.memory;
+
+import io.orthant.bitmap.kernel.Memory;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides regions into blocks, with one free list per size class. Adjacent free blocks merge, since lists grow through
+ * all sizes and would leave fixed-size slabs half empty. Not thread-safe.
+ */
+final class BlockAllocator {
+    /** The alignment, the unit of sizes, and the size of the header before a block's address. */
+    static final int UNIT_BYTES = 16;
+
+    // Header fields, in units that include the header. The other 8 bytes belong to NativeHeap.
+    private static final int SIZE_OFFSET = -16;
+
+    /** The size of the preceding block, or 0 for the first of a region. The sign bit marks this block as free. */
+    private static final int PREVIOUS_SIZE_OFFSET = -12;
+
+    // The links of a free block.
+    private static final int NEXT_OFFSET = 0;
+    private static final int PREVIOUS_OFFSET = 8;
+
+    private static final int MIN_UNITS = 2;
+
+    /** A smaller free block is not worth a system call. */
+    private static final int MIN_RELEASED_UNITS = (64 << 10) / UNIT_BYTES;
+
+    /** 32 size classes per power of two. */
+    private static final int CLASS_BITS = 5;
+
+    /** A header of size 0, and padding so that a kernel may read whole vectors past any block. */
+    private static final int TRAILER_BYTES = UNIT_BYTES + 256;
+
+    private static final long MIN_REGION_BYTES = 64 << 10;
+
+    /** Only an empty region returns to the system, so regions stay small until their number would be a burden. */
+    private static final long USUAL_REGION_BYTES = 4 << 20;
+
+    private static final int USUAL_REGION_COUNT = 1024;
+
+    private final long[] freeLists = new long[(Integer.SIZE - CLASS_BITS + 1) << CLASS_BITS];
+    private final BitSet nonEmptyClasses = new BitSet();
+    private final Map<Long, Long> regionSizes = new HashMap<>();
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    static long getCapacity(long block) {
+        return toBytes(getSize(block) - 1);
+    }
+
+    /** Any thread may call it. */
+    long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Any thread may call it. */
+    long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    long allocate(long byteCount) {
+        int size = Math.max(MIN_UNITS, Math.toIntExact(Math.ceilDiv(byteCount, UNIT_BYTES) + 1));
+        int sizeClass = getSizeClass(size);
+        if (freeLists[sizeClass] == 0 || getSize(freeLists[sizeClass]) < size) {
+            sizeClass = nonEmptyClasses.nextSetBit(sizeClass + 1);
+        }
+        long block = sizeClass < 0 ? addRegion(size) : freeLists[sizeClass];
+        unlinkBlock(block);
+        int remainder = getSize(block) - size;
+        if (remainder >= MIN_UNITS) {
+            setSize(block, size);
+            linkBlock(block + toBytes(size), remainder);
+        }
+        usedBytes.addAndGet(toBytes(getSize(block)));
+        return block;
+    }
+
+    void free(long block) {
+        int size = getSize(block);
+        usedBytes.addAndGet(-toBytes(size));
+        long next = block + toBytes(size);
+        if (isFree(next)) {
+            unlinkBlock(next);
+            size += getSize(next);
+        }
+        long start = block;
+        long previous = block - toBytes(getPreviousSize(block));
+        if (isFree(previous)) {
+            unlinkBlock(previous);
+            size += getSize(previous);
+            start = previous;
+        }
+        boolean isWholeRegion = getPreviousSize(start) == 0 && getSize(start + toBytes(size)) == 0;
+        // The last free space stays, or one temporary block would map and unmap a region each time.
+        if (isWholeRegion && getReservedBytes() - getUsedBytes() - toBytes(size) >= MIN_REGION_BYTES) {
+            long regionBytes = Objects.requireNonNull(regionSizes.remove(start - UNIT_BYTES));
+            reservedBytes.addAndGet(-regionBytes);
+            Regions.free(start - UNIT_BYTES, regionBytes);
+        } else {
+            linkBlock(start, size);
+        }
+    }
+
+    void releaseFreePages() {
+        for (int sizeClass = getSizeClass(MIN_RELEASED_UNITS); sizeClass < freeLists.length; sizeClass++) {
+            for (long block = freeLists[sizeClass]; block != 0; block = Memory.getLong(block + NEXT_OFFSET)) {
+                Regions.releasePages(block + UNIT_BYTES, getCapacity(block) - UNIT_BYTES);
+            }
+        }
+    }
+
+    void freeAll() {
+        regionSizes.forEach(Regions::free);
+        regionSizes.clear();
+        usedBytes.set(0);
+        reservedBytes.set(0);
+    }
+
+    private long addRegion(int size) {
+        long maxBytes = Math.max(USUAL_REGION_BYTES, getReservedBytes() / USUAL_REGION_COUNT);
+        long regionBytes = Long.highestOneBit(Math.clamp(getReservedBytes() / 2, MIN_REGION_BYTES, maxBytes));
+        regionBytes = Math.max(regionBytes, Regions.roundToPages(toBytes(size) + TRAILER_BYTES));
+        long region = Regions.allocate(regionBytes);
+        regionSizes.put(region, regionBytes);
+        reservedBytes.addAndGet(regionBytes);
+        Native.fill(region, UNIT_BYTES, 0);
+        Native.fill(region + regionBytes - TRAILER_BYTES, TRAILER_BYTES, 0);
+        linkBlock(region + UNIT_BYTES, (int) ((regionBytes - TRAILER_BYTES) / UNIT_BYTES));
+        return region + UNIT_BYTES;
+    }
+
+    private void linkBlock(long block, int size) {
+        setSize(block, size);
+        Native.putInt(block + PREVIOUS_SIZE_OFFSET, getPreviousSize(block) | Integer.MIN_VALUE);
+        int sizeClass = getSizeClass(size);
+        long next = freeLists[sizeClass];
+        Memory.putLong(block + NEXT_OFFSET, next);
+        Memory.putLong(block + PREVIOUS_OFFSET, 0);
+        if (next != 0) {
+            Memory.putLong(next + PREVIOUS_OFFSET, block);
+        }
+        freeLists[sizeClass] = block;
+        nonEmptyClasses.set(sizeClass);
+    }
+
+    private void unlinkBlock(long block) {
+        Native.putInt(block + PREVIOUS_SIZE_OFFSET, getPreviousSize(block));
+        long next = Memory.getLong(block + NEXT_OFFSET);
+        long previous = Memory.getLong(block + PREVIOUS_OFFSET);
+        if (next != 0) {
+            Memory.putLong(next + PREVIOUS_OFFSET, previous);
+        }
+        if (previous != 0) {
+            Memory.putLong(previous + NEXT_OFFSET, next);
+        } else {
+            int sizeClass = getSizeClass(getSize(block));
+            freeLists[sizeClass] = next;
+            nonEmptyClasses.set(sizeClass, next != 0);
+        }
+    }
+
+    /** The following block must not be free. */
+    private static void setSize(long block, int size) {
+        Native.putInt(block + SIZE_OFFSET, size);
+        Native.putInt(block + toBytes(size) + PREVIOUS_SIZE_OFFSET, size);
+    }
+
+    private static int getSize(long block) {
+        return Memory.getInt(block + SIZE_OFFSET);
+    }
+
+    private static int getPreviousSize(long block) {
+        return Memory.getInt(block + PREVIOUS_SIZE_OFFSET) & Integer.MAX_VALUE;
+    }
+
+    private static boolean isFree(long block) {
+        return Memory.getInt(block + PREVIOUS_SIZE_OFFSET) < 0;
+    }
+
+    private static int getSizeClass(int size) {
+        int shift = Math.max(0, Integer.SIZE - 1 - CLASS_BITS - Integer.numberOfLeadingZeros(size));
+        return (shift << CLASS_BITS) + (size >>> shift);
+    }
+
+    private static long toBytes(int size) {
+        return (long) size * UNIT_BYTES;
+    }
+}

@@ -1,0 +1,120 @@
+package io.orthant.bitmap.memory;
+
+import io.orthant.bitmap.kernel.Memory;
+import java.util.function.LongConsumer;
+
+/**
+ * The native memory of one node, in reference-counted blocks. Only the holder of a reference may read or retain a block,
+ * and may write it only while it is not shared. Any thread may call it.
+ */
+public final class NativeHeap implements AutoCloseable {
+    private static final int REFERENCE_COUNT_OFFSET = -8;
+    private static final int LENGTH_OFFSET = -4;
+
+    /** The tags that running queries have loaded may exceed even a small budget by this much. */
+    private static final long MIN_EXCESS_BYTES = 128 << 20;
+
+    private final BlockAllocator allocator = new BlockAllocator();
+    private volatile long budgetBytes;
+    private volatile boolean isClosed;
+
+    /** @param budgetBytes guides caching and eviction; an allocation beyond it succeeds */
+    public NativeHeap(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    /** Returns a number in the block's header that its writer defines, such as a count of elements. */
+    public static int getLength(long block) {
+        return Memory.getInt(block + LENGTH_OFFSET);
+    }
+
+    public static void setLength(long block, int length) {
+        Native.putInt(block + LENGTH_OFFSET, length);
+    }
+
+    /** Returns a block with one reference and undefined content, aligned to 16 bytes. 256 readable bytes follow it. */
+    public synchronized long allocate(long byteCount) {
+        if (isClosed) {
+            throw new IllegalStateException("the native heap is closed");
+        }
+        long block = allocator.allocate(byteCount);
+        Native.putInt(block + REFERENCE_COUNT_OFFSET, 1);
+        return block;
+    }
+
+    public void retain(long block) {
+        changeReferenceCount(block, 1);
+    }
+
+    public void release(long block) {
+        release(block, _ -> {});
+    }
+
+    /** Passes the block to {@code destructor} before freeing it, if this was its last reference. */
+    public void release(long block, LongConsumer destructor) {
+        if (!isClosed && changeReferenceCount(block, -1) == 0) {
+            destructor.accept(block);
+            synchronized (this) {
+                allocator.free(block);
+            }
+        }
+    }
+
+    public boolean isShared(long block) {
+        return Native.getIntAcquire(block + REFERENCE_COUNT_OFFSET) > 1;
+    }
+
+    /** Returns the usable bytes of a block, which are at least those requested. */
+    public long getCapacity(long block) {
+        return BlockAllocator.getCapacity(block);
+    }
+
+    public boolean hasRoom() {
+        return getUsedBytes() < budgetBytes;
+    }
+
+    /** Returns whether the use is so far above the budget that readers must give up retained versions. */
+    public boolean isExhausted() {
+        return getUsedBytes() - budgetBytes > Math.max(MIN_EXCESS_BYTES, budgetBytes / 16);
+    }
+
+    /** Returns the pages of large free blocks to the system, at the cost of their huge pages. */
+    public synchronized void releaseFreePages() {
+        if (!isClosed) {
+            allocator.releaseFreePages();
+        }
+    }
+
+    /** Returns the bytes of all blocks, with their headers. */
+    public long getUsedBytes() {
+        return allocator.getUsedBytes();
+    }
+
+    /** Returns the bytes taken from the system: the used ones and the free space between them. */
+    public long getReservedBytes() {
+        return allocator.getReservedBytes();
+    }
+
+    public long getBudgetBytes() {
+        return budgetBytes;
+    }
+
+    public void setBudgetBytes(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    /** Frees all blocks, whatever their references. Every thread that uses them must have stopped. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        allocator.freeAll();
+    }
+
+    private static int changeReferenceCount(long block, int increment) {
+        int count = Native.getAndAddInt(block + REFERENCE_COUNT_OFFSET, increment);
+        if (count <= 0) {
+            throw new IllegalStateException("block " + Long.toHexString(block) + " has reference count " + count);
+        }
+        return count + increment;
+    }
+}

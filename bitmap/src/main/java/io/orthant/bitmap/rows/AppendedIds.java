@@ -1,0 +1,112 @@
+package io.orthant.bitmap.rows;
+
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import java.io.DataInput;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * IDs in arrival order, with a hash table of their indexes. Forks share both: each ignores the indexes beyond its own count,
+ * and the first to append continues in place. So a reader that holds a version never causes a copy.
+ */
+final class AppendedIds {
+    private static final int MIN_SLOT_COUNT = 64;
+
+    final IdColumn column;
+
+    /** Open addressing with linear probing. A slot holds an index plus one, or 0. */
+    private final NativeBuffer slots;
+
+    /** The count of the fork that may append to the shared memory. */
+    private AtomicInteger sharedCount;
+
+    AppendedIds(NativeHeap heap) {
+        column = new IdColumn(heap);
+        slots = new NativeBuffer(heap);
+        sharedCount = new AtomicInteger();
+    }
+
+    AppendedIds(AppendedIds original) {
+        column = new IdColumn(original.column);
+        slots = original.slots.fork();
+        sharedCount = original.sharedCount;
+    }
+
+    /** The finalizer of SplitMix64: each bit of the result depends on all bits of {@code id}. */
+    static long hashId(long id) {
+        long hash = id + 0x9E3779B97F4A7C15L;
+        hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+        hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+        return hash ^ (hash >>> 31);
+    }
+
+    void release() {
+        column.release();
+        slots.release();
+    }
+
+    int getCount() {
+        return column.getCount();
+    }
+
+    long getByteCount() {
+        return column.getByteCount() + slots.getCapacity();
+    }
+
+    /** Returns the last index of an ID, or -1. */
+    int findLastIndex(long id, byte[] text) {
+        int lastIndex = -1;
+        for (long slot = hashId(id); getCount() > 0; slot++) {
+            int index = Memory.getInt(locateSlot(slot)) - 1;
+            if (index < 0) {
+                break;
+            }
+            if (index < getCount() && column.hasId(index, id, text)) {
+                lastIndex = index;
+            }
+        }
+        return lastIndex;
+    }
+
+    void appendId(long id, byte[] text) {
+        int index = getCount();
+        if (!sharedCount.compareAndSet(index, index + 1)) {
+            sharedCount = new AtomicInteger(index + 1);
+            column.unshareMemory();
+            slots.release();
+        }
+        column.appendId(id, text);
+        insertIndexes(index);
+    }
+
+    /** Appends saved IDs. There must be no fork yet. */
+    void readIds(DataInput input) throws IOException {
+        int fromIndex = getCount();
+        column.readIds(input);
+        sharedCount.set(getCount());
+        insertIndexes(fromIndex);
+    }
+
+    /** Inserts in ascending order, so that a probe meets the indexes of one ID in that order. Keeps a quarter of the slots empty. */
+    private void insertIndexes(int fromIndex) {
+        long minBytes = Math.ceilDiv(getCount() * 4L, 3) * Integer.BYTES;
+        boolean isFull = minBytes > slots.getCapacity();
+        if (isFull) {
+            slots.reallocate(0, Math.max(MIN_SLOT_COUNT * Integer.BYTES, 2 * Long.highestOneBit(minBytes)));
+            Native.fill(slots.getAddress(), slots.getCapacity(), 0);
+        }
+        for (int index = isFull ? 0 : fromIndex; index < getCount(); index++) {
+            long slot = hashId(column.getId(index));
+            while (Memory.getInt(locateSlot(slot)) != 0) {
+                slot++;
+            }
+            Native.putInt(locateSlot(slot), index + 1);
+        }
+    }
+
+    private long locateSlot(long slot) {
+        return slots.getAddress() + ((slot * Integer.BYTES) & (slots.getCapacity() - 1));
+    }
+}

@@ -1,0 +1,81 @@
+package io.orthant.bitmap.segment;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.rows.Renumbering;
+import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.storage.TagKey;
+import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
+
+/** Writes a store's checkpoint as one segment file. A method that fails leaves a file that cannot be opened. */
+public final class CheckpointWriter {
+    private final Checkpoint checkpoint;
+    private final RowDictionary dictionary;
+    private final PurgeState purgeState;
+    private final SegmentWriter writer;
+
+    public CheckpointWriter(Checkpoint checkpoint, PurgeState purgeState, WritableByteChannel channel)
+            throws IOException {
+        this.checkpoint = checkpoint;
+        this.purgeState = purgeState;
+        dictionary = checkpoint.getVersion().getDictionary();
+        writer = new SegmentWriter(channel);
+    }
+
+    /**
+     * Writes the file that follows the first {@code retainedCount} of {@code files} and replaces the others.
+     *
+     * @param files those of the store's previous checkpoint
+     * @param retainedCount 0 for a base file, which a renumbering checkpoint requires
+     */
+    public void writeFile(List<SegmentFile> files, int retainedCount) throws IOException {
+        if (retainedCount > 0) {
+            writeChanges(files.subList(retainedCount, files.size()));
+            writer.finishFile(dictionary, files.get(retainedCount - 1).getDictionaryPosition(), purgeState);
+        } else if (checkpoint.isRenumbering()) {
+            try (Renumbering renumbering = dictionary.renumber(checkpoint.readUsedRows())) {
+                writeBase(renumbering.getDictionary(), renumbering::mapRows);
+            }
+        } else {
+            writeBase(dictionary, UnaryOperator.identity());
+        }
+    }
+
+    private void writeBase(RowDictionary newDictionary, UnaryOperator<IdSet> mapRows) throws IOException {
+        for (TagKey key : checkpoint.listKeys()) {
+            writer.writeRecord(key, TagRecord.ofRows(mapRows.apply(checkpoint.readRows(key))));
+        }
+        writer.finishFile(newDictionary, 0, purgeState);
+    }
+
+    private void writeChanges(List<SegmentFile> mergedFiles) throws IOException {
+        Queue<TagKey> changedKeys = new ArrayDeque<>(checkpoint.listChangedKeys());
+        RecordMerger.mergeRecords(mergedFiles, (key, saved) -> {
+            while (!changedKeys.isEmpty() && changedKeys.element().compareTo(key) < 0) {
+                writeChange(changedKeys.remove());
+            }
+            boolean isChanged = key.equals(changedKeys.peek());
+            writer.writeRecord(key, isChanged ? saved.mergeWith(readChange(changedKeys.remove())) : saved);
+        });
+        for (TagKey key : changedKeys) {
+            writeChange(key);
+        }
+    }
+
+    private void writeChange(TagKey key) throws IOException {
+        writer.writeRecord(key, readChange(key));
+    }
+
+    private TagRecord readChange(TagKey key) {
+        if (!checkpoint.getVersion().hasTag(key)) {
+            return TagRecord.DROPPED;
+        }
+        int[] edits = checkpoint.readEdits(key);
+        return edits == null ? TagRecord.ofRows(checkpoint.readRows(key)) : TagRecord.ofEdits(edits);
+    }
+}

@@ -1,0 +1,142 @@
+package io.orthant.bitmap.segment;
+
+import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.storage.TagKey;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable file with all tags of a range, or with their changes since the previous file. Thread-safe. */
+public final class SegmentFile {
+    static final int VERSION = 2;
+    static final int HEADER_BYTES = Long.BYTES;
+
+    /** "ORSG" in little-endian order. */
+    private static final int MAGIC = 0x4753524F;
+
+    private final InputFile input;
+    private final VerifiedFile file;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final long dictionaryOffset;
+    private final long summaryOffset;
+    private final long dictionaryPosition;
+    private final PurgeState purgeState;
+
+    /** The names of some records, ascending. */
+    private final byte[][] indexNames;
+
+    /** The offsets of those records, and the end of the last record. */
+    private final long[] indexOffsets;
+
+    private SegmentFile(String name, InputFile input) throws IOException {
+        this.input = input;
+        file = VerifiedFile.open(name, input);
+        long header = file.readBytes(0, HEADER_BYTES).getLong();
+        if (header != encodeHeader(VERSION)) {
+            // Not reported as corruption, whose remedy is to discard the replica.
+            throw new IOException("segment file " + name + " has format version " + (header >>> Integer.SIZE)
+                    + "; this release reads versions 1 to " + VERSION);
+        }
+        long summaryEnd = file.getContentBytes() - Long.BYTES;
+        summaryOffset = file.readBytes(summaryEnd, Long.BYTES).getLong();
+        VerifiedInput summary = new VerifiedInput(file, summaryOffset, summaryEnd);
+        dictionaryOffset = summary.readVarint();
+        dictionaryPosition = summary.readVarint();
+        purgeState = new PurgeState(summary.readVarint(), summary.readUnsignedByte() != 0);
+        indexNames = new byte[summary.readLength()][];
+        indexOffsets = new long[indexNames.length + 1];
+        for (int index = 0; index < indexNames.length; index++) {
+            indexNames[index] = summary.readByteString();
+            indexOffsets[index] = summary.readVarint();
+        }
+        indexOffsets[indexNames.length] = dictionaryOffset;
+    }
+
+    /** Reads the checksums and the index, and returns the file with one reference. Takes over {@code input}. */
+    public static SegmentFile open(String name, InputFile input) throws IOException {
+        try {
+            return new SegmentFile(name, input);
+        } catch (IOException e) {
+            input.close();
+            throw e;
+        }
+    }
+
+    static long encodeHeader(int version) {
+        return (long) version << Integer.SIZE | MAGIC;
+    }
+
+    public String getName() {
+        return file.getName();
+    }
+
+    public long getByteCount() {
+        return file.getFileBytes();
+    }
+
+    public PurgeState getPurgeState() {
+        return purgeState;
+    }
+
+    public void retain() {
+        if (referenceCount.getAndIncrement() <= 0) {
+            throw new IllegalStateException("segment file " + getName() + " is retained after its last release");
+        }
+    }
+
+    /** The last release closes the file. */
+    public void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            input.close();
+        }
+    }
+
+    /** Returns up to {@code maxLength} verified bytes from {@code offset} on, for a copy of the file. */
+    public byte[] readBytes(long offset, int maxLength) throws CorruptSegmentException {
+        return file.readBytes(offset, (int) Math.min(maxLength, getByteCount() - offset))
+                .array();
+    }
+
+    /** Reads the whole file again, including its trailer. */
+    public void verifyChecksums() throws CorruptSegmentException {
+        file.verifyChecksums();
+    }
+
+    @Override
+    public String toString() {
+        return getName();
+    }
+
+    long getDictionaryPosition() {
+        return dictionaryPosition;
+    }
+
+    void readDictionaryChanges(RowDictionary dictionary) throws IOException {
+        dictionary.readChanges(new DataInputStream(new VerifiedInput(file, dictionaryOffset, summaryOffset)));
+    }
+
+    RecordReader openRecords() {
+        return new RecordReader(new VerifiedInput(file, HEADER_BYTES, dictionaryOffset), new byte[0]);
+    }
+
+    @Nullable
+    TagRecord findRecord(TagKey key) throws CorruptSegmentException {
+        int match = Arrays.binarySearch(indexNames, key.getName(), Arrays::compareUnsigned);
+        int index = match >= 0 ? match : -match - 2;
+        if (index < 0) {
+            return null;
+        }
+        RecordReader reader = new RecordReader(
+                new VerifiedInput(file, indexOffsets[index], indexOffsets[index + 1]), indexNames[index]);
+        while (reader.readName()) {
+            int order = reader.compareName(key);
+            if (order >= 0) {
+                return order == 0 ? reader.readRecord() : null;
+            }
+            reader.skipRecord();
+        }
+        return null;
+    }
+}

@@ -1,0 +1,93 @@
+package io.orthant.bitmap.segment;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.StoredTag;
+import io.orthant.bitmap.storage.TagKey;
+import io.orthant.bitmap.storage.TagSource;
+import io.orthant.bitmap.storage.UnreadableTagException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The files of one checkpoint of a range: a base file, then delta files from the oldest to the newest. Thread-safe. */
+public final class SegmentSource implements TagSource {
+    private final List<SegmentFile> files;
+    private final Consumer<CorruptSegmentException> damageListener;
+
+    /** @param damageListener learns, on the reader's thread, why {@link #readTag} fails */
+    public SegmentSource(List<SegmentFile> files, Consumer<CorruptSegmentException> damageListener) {
+        this.files = List.copyOf(files);
+        this.damageListener = damageListener;
+    }
+
+    /** Returns the files of the last checkpoint of {@code store}. */
+    public static List<SegmentFile> listFiles(RangeStore store) {
+        return store.getSource() instanceof SegmentSource source ? source.files : List.of();
+    }
+
+    public static long countBytes(List<SegmentFile> files) {
+        return files.stream().mapToLong(SegmentFile::getByteCount).sum();
+    }
+
+    /** Reads and verifies all files. Tags become resident while {@code heap} has room. The store retains the files. */
+    public RangeStore loadStore(NativeHeap heap, IdInterval interval) throws IOException {
+        RangeStore.Loader loader = new RangeStore.Loader(heap, interval, loadDictionary(heap, interval), this);
+        try {
+            RecordMerger.mergeRecords(files, (key, tagRecord) -> {
+                if (tagRecord.kind() == TagRecord.Kind.DROPPED) {
+                    return;
+                }
+                if (heap.hasRoom() || key.equals(TagKey.KNOWN_USERS)) {
+                    loader.addTag(key, tagRecord.content());
+                } else {
+                    loader.addColdTag(key);
+                }
+            });
+        } catch (IOException e) {
+            loader.abort();
+            throw e;
+        }
+        return loader.finish();
+    }
+
+    @Override
+    public StoredTag readTag(TagKey key) {
+        TagRecord merged = TagRecord.ofEdits(TagRecord.NO_EDITS);
+        try {
+            for (int index = files.size() - 1; index >= 0 && merged.kind() == TagRecord.Kind.EDITED; index--) {
+                TagRecord earlier = files.get(index).findRecord(key);
+                merged = earlier == null ? merged : earlier.mergeWith(merged);
+            }
+        } catch (CorruptSegmentException e) {
+            damageListener.accept(e);
+            throw new UnreadableTagException("cannot load tag '" + key + "': " + e.getMessage(), e);
+        }
+        return merged.content();
+    }
+
+    @Override
+    public void retain() {
+        files.forEach(SegmentFile::retain);
+    }
+
+    @Override
+    public void release() {
+        files.forEach(SegmentFile::release);
+    }
+
+    private RowDictionary loadDictionary(NativeHeap heap, IdInterval interval) throws IOException {
+        RowDictionary dictionary = RowDictionary.create(heap, interval);
+        try {
+            for (SegmentFile file : files) {
+                file.readDictionaryChanges(dictionary);
+            }
+            return dictionary;
+        } catch (IOException e) {
+            dictionary.release();
+            throw e;
+        }
+    }
+}

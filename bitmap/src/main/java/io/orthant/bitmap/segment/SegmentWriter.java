@@ -1,0 +1,82 @@
+package io.orthant.bitmap.segment;
+
+import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.storage.TagKey;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Encodes one {@link SegmentFile} sequentially. */
+final class SegmentWriter {
+    /** A look-up scans this many bytes of records, and the index takes about 40 bytes of heap for them. */
+    private static final int INDEX_INTERVAL_BYTES = 8 << 10;
+
+    private record IndexEntry(TagKey key, long offset) {}
+
+    private final ChecksummedOutput output;
+    private final List<IndexEntry> index = new ArrayList<>();
+    private byte[] previousName = {};
+
+    SegmentWriter(WritableByteChannel channel) throws IOException {
+        output = new ChecksummedOutput(channel);
+        output.writeLong(SegmentFile.encodeHeader(SegmentFile.VERSION));
+    }
+
+    /** Returns the distance between the rows modulo 2^31, above a bit that marks a remove. Ascending rows are shortest. */
+    static long encodeEdit(int previousEdit, int edit) {
+        long distance = ((long) Math.max(edit, ~edit) - Math.max(previousEdit, ~previousEdit)) & Integer.MAX_VALUE;
+        return distance << 1 | (edit < 0 ? 1 : 0);
+    }
+
+    /** {@code key} must be above all earlier ones. */
+    @SuppressWarnings("EnumOrdinal")
+    void writeRecord(TagKey key, TagRecord tagRecord) throws IOException {
+        if (index.isEmpty() || output.getOffset() - index.getLast().offset() >= INDEX_INTERVAL_BYTES) {
+            index.add(new IndexEntry(key, output.getOffset()));
+        }
+        byte[] name = key.getName();
+        int prefixLength = Math.max(0, Arrays.mismatch(previousName, name));
+        previousName = name;
+        output.writeVarint(prefixLength);
+        output.writeByteString(Arrays.copyOfRange(name, prefixLength, name.length));
+        output.write(tagRecord.kind().ordinal());
+        if (tagRecord.kind() == TagRecord.Kind.REPLACED) {
+            output.writeByteString(tagRecord.content().rows().toBytes());
+        }
+        writeEdits(tagRecord.content().edits());
+    }
+
+    /** Ends the file with the changes of {@code dictionary} since {@code savedPosition}, and the summary. */
+    void finishFile(RowDictionary dictionary, long savedPosition, PurgeState purgeState) throws IOException {
+        long dictionaryOffset = output.getOffset();
+        dictionary.writeChanges(new DataOutputStream(output), savedPosition);
+        long summaryOffset = output.getOffset();
+        output.writeVarint(dictionaryOffset);
+        output.writeVarint(dictionary.getPosition());
+        output.writeVarint(purgeState.cleanMillis());
+        output.write(purgeState.hasDroppedTags() ? 1 : 0);
+        output.writeVarint(index.size());
+        for (IndexEntry entry : index) {
+            output.writeByteString(entry.key().getName());
+            output.writeVarint(entry.offset());
+        }
+        output.writeLong(summaryOffset);
+        output.finishFile();
+    }
+
+    private void writeEdits(int[] edits) throws IOException {
+        long[] codes = new long[edits.length];
+        long byteCount = 0;
+        for (int editIndex = 0; editIndex < edits.length; editIndex++) {
+            codes[editIndex] = encodeEdit(editIndex == 0 ? 0 : edits[editIndex - 1], edits[editIndex]);
+            byteCount += ChecksummedOutput.getVarintBytes(codes[editIndex]);
+        }
+        output.writeVarint(byteCount);
+        for (long code : codes) {
+            output.writeVarint(code);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.orthant.bitmap.segment;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.storage.StoredTag;
+import java.util.Arrays;
+
+/** What one file, or several consecutive ones, say about a tag. */
+record TagRecord(Kind kind, StoredTag content) {
+    /** The ordinals are part of the file formats 1 and 2. */
+    enum Kind {
+        /** The tag exists, and the edits apply to its members in the earlier files. */
+        EDITED,
+        /** The tag exists, and the earlier files do not count. */
+        REPLACED,
+        /** The tag does not exist, whatever the earlier files hold. */
+        DROPPED;
+
+        private static final Kind[] VALUES = values();
+
+        static Kind fromOrdinal(int ordinal) {
+            return VALUES[ordinal];
+        }
+    }
+
+    static final int[] NO_EDITS = {};
+    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(IdSet.EMPTY, NO_EDITS));
+
+    static TagRecord ofRows(IdSet rows) {
+        return new TagRecord(Kind.REPLACED, new StoredTag(rows, NO_EDITS));
+    }
+
+    static TagRecord ofEdits(int[] edits) {
+        return new TagRecord(Kind.EDITED, new StoredTag(IdSet.EMPTY, edits));
+    }
+
+    /** Returns the effect of this record followed by {@code later}. No other code interprets the order of files. */
+    TagRecord mergeWith(TagRecord later) {
+        if (later.kind != Kind.EDITED) {
+            return later;
+        }
+        int[] laterEdits = later.content.edits();
+        int[] edits = Arrays.copyOf(content.edits(), content.edits().length + laterEdits.length);
+        System.arraycopy(laterEdits, 0, edits, content.edits().length, laterEdits.length);
+        return new TagRecord(kind == Kind.EDITED ? kind : Kind.REPLACED, new StoredTag(content.rows(), edits));
+    }
+}

@@ -1,0 +1,90 @@
+package io.orthant.bitmap.segment;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.TagKey;
+import java.io.IOException;
+import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the segment files of format 1 of one range to a base file of the current format. */
+public final class Version1Converter implements AutoCloseable {
+    private final IdInterval interval;
+    private final List<InputFile> inputs = new ArrayList<>();
+    private final List<Version1File> files = new ArrayList<>();
+
+    public Version1Converter(IdInterval interval) {
+        this.interval = interval;
+    }
+
+    /** Looks at the header only. If damage has changed it, the reader of either format refuses the file. */
+    public static boolean isVersion1(String name, InputFile input) throws CorruptSegmentException {
+        return VerifiedFile.readUnverified(name, input, 0, SegmentFile.HEADER_BYTES)
+                        .getLong()
+                == SegmentFile.encodeHeader(1);
+    }
+
+    /** Verifies the range's next file, starting with the base file. Takes over {@code input}. */
+    public void addFile(String name, InputFile input) throws IOException {
+        inputs.add(input);
+        files.add(new Version1File(name, input, interval));
+    }
+
+    /** Holds the whole range in {@code heap} meanwhile. The result has no deleted user and no dropped tag. */
+    public void writeBaseFile(NativeHeap heap, long nowMillis, WritableByteChannel channel) throws IOException {
+        try (RangeStore store = RangeStore.create(heap, interval)) {
+            copyTags(store);
+            Checkpoint checkpoint =
+                    store.beginCheckpoint(store.getVersion().getDictionary().needsRenumbering());
+            try {
+                new CheckpointWriter(checkpoint, new PurgeState(nowMillis, false), channel).writeFile(List.of(), 0);
+            } finally {
+                store.abortCheckpoint(checkpoint);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        inputs.forEach(InputFile::close);
+    }
+
+    private void copyTags(RangeStore store) throws CorruptSegmentException {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        // The known users come first, so that rows are assigned in the order of the IDs.
+        IdSet knownUsers = readMembers(TagKey.KNOWN_USERS);
+        if (knownUsers != null) {
+            store.apply(batch.append(Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, knownUsers)
+                    .build());
+        }
+        Set<TagKey> keys = new TreeSet<>();
+        files.forEach(file -> keys.addAll(file.getKeys()));
+        for (TagKey key : keys) {
+            IdSet members = key.isInternal() ? null : readMembers(key);
+            if (members != null) {
+                // The store keeps no list of edits for a tag that was cleared.
+                String tag = key.toString();
+                store.apply(batch.append(Kind.CLEAR, tag)
+                        .append(Kind.ADD, tag, members)
+                        .build());
+            }
+        }
+    }
+
+    private @Nullable IdSet readMembers(TagKey key) throws CorruptSegmentException {
+        IdSet members = null;
+        for (Version1File file : files) {
+            members = file.applyRecord(key, members);
+        }
+        return members;
+    }
+}

@@ -1,0 +1,68 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Distributes the updates of one batch to the tags, their staged copies and the known users. */
+final class BatchWriter {
+    /** The updates whose cache misses overlap. */
+    private static final int PREFETCH_COUNT = 32;
+
+    private final RangeContent content;
+    private final List<TagSet> stagedTargets;
+    private final TagWriter writer;
+    private final NewUsers newUsers;
+
+    @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
+    private int prefetchSink;
+
+    BatchWriter(RangeContent content, List<TagSet> stagedTargets) {
+        this.content = content;
+        this.stagedTargets = stagedTargets;
+        writer = new TagWriter(content);
+        newUsers = new NewUsers(content);
+    }
+
+    void applyBatch(UpdateBatch idBatch) {
+        UpdateBatch batch = content.dictionary.toRows(idBatch);
+        TagKey[] keys = new TagKey[PREFETCH_COUNT];
+        UpdateBatch.Cursor ahead = batch.openCursor();
+        UpdateBatch.Cursor update = batch.openCursor();
+        Supplier<IdSet.Cursor> rows = update::getIds;
+        for (int count = keys.length; count == keys.length; ) {
+            for (count = 0; count < keys.length && ahead.next(); count++) {
+                keys[count] = TagKey.of(batch.getBytes(), ahead.getTagOffset(), ahead.getTagLength());
+            }
+            prefetchSink += content.directory.prefetchEntries(keys, count);
+            for (int index = 0; index < count && update.next(); index++) {
+                applyUpdate(keys[index], update.getKind(), rows);
+            }
+        }
+        addNewUsers();
+    }
+
+    private void applyUpdate(TagKey key, UpdateBatch.Kind kind, Supplier<IdSet.Cursor> rows) {
+        writer.applyUpdate(key, kind, rows);
+        if (!stagedTargets.isEmpty() && stagedTargets.stream().anyMatch(targets -> targets.contains(key.toString()))) {
+            writer.applyUpdate(key.toStagedKey(), kind, rows);
+        }
+        if (kind == UpdateBatch.Kind.ADD || kind == UpdateBatch.Kind.ADD_KNOWN_USERS) {
+            newUsers.collectRows(rows.get());
+        } else if (kind == UpdateBatch.Kind.DELETE_USERS) {
+            // The dictionary has retired the rows, so the other tags can keep them.
+            addNewUsers();
+            writer.editTag(TagKey.KNOWN_USERS, rows, false);
+        }
+    }
+
+    private void addNewUsers() {
+        IdSet rows = newUsers.takeRows();
+        if (!rows.isEmpty()) {
+            writer.editTag(TagKey.KNOWN_USERS, rows::openCursor, true);
+            content.dictionary.addUserCount(rows.getCardinality());
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.storage.Blocks.BITSET;
+import static io.orthant.bitmap.storage.Blocks.LIST;
+import static io.orthant.bitmap.storage.Blocks.ROWS;
+import static io.orthant.bitmap.storage.Blocks.RUNS;
+import static io.orthant.bitmap.storage.Blocks.TILE_BITS;
+import static io.orthant.bitmap.storage.Blocks.TILE_ROWS;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Converts between a set of rows and a block, and chooses the encoding. */
+final class BlockCodec {
+    /** A density of 1/64. A list is then a quarter of the bitset's size, but takes longer to expand than that to load. */
+    static final int MIN_BITSET_ROWS_PER_TILE = TILE_ROWS / 64;
+
+    /** Filling a run takes about as long as setting this many single bits. */
+    private static final int MIN_MEAN_RUN_LENGTH = 12;
+
+    /** More runs take longer to fill than a bitset takes to load. */
+    private static final int MAX_RUNS_PER_TILE = 32;
+
+    private BlockCodec() {}
+
+    /** Returns the best encoding of {@code count} rows that do not form runs. */
+    static int chooseEncoding(long count, int tileCount) {
+        return count >= (long) tileCount * MIN_BITSET_ROWS_PER_TILE ? BITSET : count > 2L * tileCount ? LIST : ROWS;
+    }
+
+    /** Returns the handle of a new block. */
+    static long encode(NativeHeap heap, IdSet rows) {
+        if (rows.isEmpty()) {
+            return Blocks.EMPTY;
+        }
+        int count = Math.toIntExact(rows.getCardinality());
+        int tileCount = countTiles(rows.openCursor());
+        int[] bounds = RunFinder.findRuns(rows, Math.min(count / MIN_MEAN_RUN_LENGTH, tileCount * MAX_RUNS_PER_TILE));
+        if (bounds != null) {
+            int runCount = bounds.length / 2;
+            long handle = Blocks.allocate(heap, RUNS, tileCount, runCount, runCount / 8 + 8);
+            Memory.write(Blocks.getAddress(handle), bounds, 0, bounds.length);
+            return handle;
+        }
+        int encoding = chooseEncoding(count, tileCount);
+        long handle = Blocks.allocate(heap, encoding, tileCount, encoding == BITSET ? tileCount : count, 0);
+        switch (encoding) {
+            case BITSET -> {
+                Native.fill(Blocks.getAddress(handle), Blocks.getByteCount(handle), 0);
+                writeBits(handle, rows.openCursor(), true);
+            }
+            case LIST -> writeList(handle, rows.openCursor());
+            default -> {
+                int[] index = {0};
+                rows.forEach(row -> Blocks.putInt(handle, index[0]++, (int) row));
+            }
+        }
+        return handle;
+    }
+
+    static IdSet decode(long handle) {
+        IdSet.Builder rows = new IdSet.Builder((int) Blocks.getByteCount(handle) + 64);
+        switch (Blocks.getEncoding(handle)) {
+            case BITSET -> {
+                long[] words = new long[IdSet.WORD_COUNT];
+                for (int tile = 0; tile < Blocks.getTileCount(handle); tile++) {
+                    Memory.read(Blocks.getElementAddress(handle, tile), words);
+                    rows.addChunk(tile, words);
+                }
+            }
+            case LIST -> readList(handle, rows);
+            case RUNS -> readRuns(handle, rows);
+            default -> {
+                for (int index = 0; index < Blocks.getCount(handle); index++) {
+                    rows.add(Blocks.getInt(handle, index));
+                }
+            }
+        }
+        return rows.build();
+    }
+
+    /** Returns the number of tiles up to the last row. */
+    static int countTiles(IdSet.Cursor rows) {
+        int tileCount = 0;
+        while (rows.next()) {
+            tileCount = (int) rows.getChunkIndex() + 1;
+        }
+        return tileCount;
+    }
+
+    /** Sets or clears those of {@code rows} that lie inside a bitset. */
+    static void writeBits(long handle, IdSet.Cursor rows, boolean isSet) {
+        while (rows.next() && rows.getChunkIndex() < Blocks.getTileCount(handle)) {
+            long tile = Blocks.getAddress(handle) + rows.getChunkIndex() * Blocks.TILE_BYTES;
+            if (rows.isArray()) {
+                for (int index = 0; index < rows.getCardinality(); index++) {
+                    char value = rows.getValue(index);
+                    writeWord(tile + (long) (value >>> 6) * Long.BYTES, 1L << value, isSet);
+                }
+            } else {
+                for (int index = 0; index < IdSet.WORD_COUNT; index++) {
+                    writeWord(tile + (long) index * Long.BYTES, rows.getWord(index), isSet);
+                }
+            }
+        }
+    }
+
+    private static void writeWord(long address, long bits, boolean isSet) {
+        Memory.putLong(address, isSet ? Memory.getLong(address) | bits : Memory.getLong(address) & ~bits);
+    }
+
+    private static void writeList(long handle, IdSet.Cursor rows) {
+        int count = 0;
+        int tile = 0;
+        while (rows.next()) {
+            while (tile <= rows.getChunkIndex()) {
+                Blocks.putInt(handle, tile++, count);
+            }
+            long target = Blocks.getElementAddress(handle, count);
+            if (rows.isArray()) {
+                Native.write(target, rows.getBytes(), rows.getPayloadOffset(), rows.getCardinality() * Character.BYTES);
+            } else {
+                char[] values = new char[rows.getCardinality()];
+                Memory.write(target, values, 0, rows.copyValues(values));
+            }
+            count += rows.getCardinality();
+        }
+        Blocks.putInt(handle, tile, count);
+    }
+
+    private static void readList(long handle, IdSet.Builder rows) {
+        byte[] payload = new byte[0];
+        for (int tile = 0; tile < Blocks.getTileCount(handle); tile++) {
+            int start = Blocks.getInt(handle, tile);
+            int count = Blocks.getInt(handle, tile + 1) - start;
+            if (count > IdSet.MAX_ARRAY_CARDINALITY) {
+                char[] values = new char[count];
+                Memory.read(Blocks.getElementAddress(handle, start), values, 0, count);
+                rows.addChunk(tile, values, count);
+            } else if (count > 0) {
+                int byteCount = count * Character.BYTES;
+                payload = payload.length < byteCount ? new byte[2 * byteCount] : payload;
+                Memory.read(Blocks.getElementAddress(handle, start), payload, 0, byteCount);
+                rows.addEncodedChunk(tile, count, payload);
+            }
+        }
+    }
+
+    private static void readRuns(long handle, IdSet.Builder rows) {
+        BitSet values = new BitSet(TILE_ROWS);
+        for (int run = 0, runCount = Blocks.getCount(handle); run < runCount; run++) {
+            long last = Blocks.getInt(handle, 2 * run + 1);
+            for (long row = Blocks.getInt(handle, 2 * run); row <= last; ) {
+                long tile = row >>> TILE_BITS;
+                long tileLast = row | (TILE_ROWS - 1);
+                values.set((char) row, (char) Math.min(last, tileLast) + 1);
+                if (last >= tileLast || run + 1 == runCount || Blocks.getInt(handle, 2 * run + 2) > tileLast) {
+                    rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));
+                    values.clear();
+                }
+                row = tileLast + 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.RowDictionary;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that one version of a range consists of. It has one writer, or any number of readers. */
+final class RangeContent {
+    private static final int MIN_PURGED_KEY_COUNT = 1024;
+
+    final NativeHeap heap;
+    final TagDirectory directory;
+    final RowDictionary dictionary;
+    final EditLog log;
+    IdInterval interval;
+
+    /** Includes dropped tags at least until they are saved, which keeps their indexes from being reused. */
+    SortedKeys keys = new SortedKeys(new TagKey[0]);
+
+    /** With the unsaved edits of {@link #log}, it reproduces every cold tag. */
+    @Nullable
+    TagSource source;
+
+    /** The last position of the log that a checkpoint has begun to save. */
+    long frozenPosition;
+
+    /** The added minus the removed pairs since the last finished checkpoint, whether or not they changed anything. */
+    long unsavedPairCount;
+
+    /** The part of {@link #unsavedPairCount} that the running checkpoint saves. */
+    long frozenPairCount;
+
+    /** The highest rewrite position of any entry. */
+    long rewritePosition;
+
+    /** The position of the last drop of a tag other than a staged copy. */
+    long dropPosition;
+
+    /** The drops since {@link #keys} was last purged. */
+    int dropCount;
+
+    /** The fraction of the known users that splits have left here since the rows were numbered. */
+    double visibleShare = 1;
+
+    /** Takes over {@code dictionary}. */
+    RangeContent(NativeHeap heap, IdInterval interval, RowDictionary dictionary) {
+        this.heap = heap;
+        this.interval = interval;
+        this.dictionary = dictionary;
+        directory = new TagDirectory(heap);
+        log = new EditLog();
+    }
+
+    private RangeContent(RangeContent original, TagDirectory directory, SortedKeys keys) {
+        this.directory = directory;
+        this.keys = keys;
+        heap = original.heap;
+        interval = original.interval;
+        dictionary = original.dictionary.fork();
+        log = original.log.fork();
+        frozenPosition = original.frozenPosition;
+        dropPosition = original.dropPosition;
+        dropCount = original.dropCount;
+        unsavedPairCount = original.unsavedPairCount;
+        frozenPairCount = original.frozenPairCount;
+        rewritePosition = original.rewritePosition;
+        visibleShare = original.visibleShare;
+        replaceSource(original.source);
+    }
+
+    RangeContent fork() {
+        return new RangeContent(this, directory.fork(), keys);
+    }
+
+    /** Returns a fork without the tags outside {@code tags}. */
+    RangeContent forkTags(TagSet tags) {
+        TagKey[] keptKeys = Stream.concat(
+                        listKeys(tags, UnaryOperator.identity()).stream(), Stream.of(TagKey.KNOWN_USERS))
+                .filter(this::hasTag)
+                .sorted()
+                .toArray(TagKey[]::new);
+        return new RangeContent(this, directory.forkTags(keptKeys), new SortedKeys(keptKeys));
+    }
+
+    void release() {
+        directory.release();
+        dictionary.release();
+        if (source != null) {
+            source.release();
+        }
+    }
+
+    void replaceSource(@Nullable TagSource newSource) {
+        if (newSource != null) {
+            newSource.retain();
+        }
+        if (source != null) {
+            source.release();
+        }
+        source = newSource;
+    }
+
+    boolean hasTag(TagKey key) {
+        return directory.getHandle(key) != Blocks.ABSENT;
+    }
+
+    boolean hasUnsavedChanges(TagKey key) {
+        return !log.isSaved(Entries.getEditPosition(directory.findEntry(key)));
+    }
+
+    /** Forgets the keys of saved drops, once there are enough to pay for the scan. */
+    void purgeDroppedKeys() {
+        if (dropCount >= MIN_PURGED_KEY_COUNT) {
+            keys = new SortedKeys(Arrays.stream(keys.toArray())
+                    .filter(key -> hasTag(key) || hasUnsavedChanges(key))
+                    .toArray(TagKey[]::new));
+            dropCount = 0;
+        }
+    }
+
+    /** Lists staged copies if {@code prefix} is a staged key, and ordinary tags otherwise. */
+    Stream<TagKey> streamKeys(TagKey prefix, TagKey from) {
+        TagKey[] sortedKeys = keys.toArray();
+        int position = Arrays.binarySearch(sortedKeys, from);
+        return Arrays.stream(sortedKeys, Math.max(position, ~position), sortedKeys.length)
+                .takeWhile(key -> key.isInternal() == prefix.isInternal() && key.startsWith(prefix))
+                .filter(this::hasTag);
+    }
+
+    /** Returns the existing tags of {@code tags}, or the existing copies to which {@code toCopy} maps them. */
+    List<TagKey> listKeys(TagSet tags, UnaryOperator<TagKey> toCopy) {
+        return Stream.concat(
+                        tags.names().stream().map(TagKey::of).map(toCopy).filter(this::hasTag),
+                        tags.prefixes().stream()
+                                .map(TagKey::of)
+                                .map(toCopy)
+                                .flatMap(prefix -> streamKeys(prefix, prefix)))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
+    IdSet readRows(TagKey key) {
+        long handle = directory.getHandle(key);
+        if (handle != Blocks.COLD) {
+            return handle == Blocks.ABSENT ? IdSet.EMPTY : Entries.readRows(directory.findEntry(key));
+        }
+        StoredTag saved = Objects.requireNonNull(source).readTag(key);
+        int[] unsavedEdits = log.readEdits(Entries.getEditPosition(directory.findEntry(key)));
+        int[] edits = Arrays.copyOf(saved.edits(), saved.edits().length + unsavedEdits.length);
+        System.arraycopy(unsavedEdits, 0, edits, saved.edits().length, unsavedEdits.length);
+        return new StoredTag(saved.rows(), edits).computeMembers();
+    }
+
+    /** Returns a function that removes the rows of deleted users and of the other half of a split. */
+    UnaryOperator<IdSet> createRowFilter() {
+        if (!dictionary.hasRetiredRows()) {
+            return UnaryOperator.identity();
+        }
+        IdSet visibleRows = dictionary.selectRows(interval);
+        return rows -> IdSets.intersect(rows, visibleRows);
+    }
+}

@@ -1,0 +1,51 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.ids.IdSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the runs of consecutive rows in a set. */
+final class RunFinder {
+    private int[] bounds = new int[16];
+    private int boundCount;
+
+    private RunFinder() {}
+
+    /** Returns the first and last row of each run, or null as soon as there are more than {@code maxRunCount}. */
+    static int @Nullable [] findRuns(IdSet rows, int maxRunCount) {
+        RunFinder finder = new RunFinder();
+        for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
+            int base = (int) tile.getBaseId();
+            int count = tile.isArray() ? tile.getCardinality() : IdSet.WORD_COUNT;
+            for (int index = 0; index < count; index++) {
+                if (tile.isArray()) {
+                    finder.addRun(base + tile.getValue(index), 1);
+                } else {
+                    finder.addWord(base + index * Long.SIZE, tile.getWord(index));
+                }
+                if (finder.boundCount > 2 * maxRunCount) {
+                    return null;
+                }
+            }
+        }
+        return Arrays.copyOf(finder.bounds, finder.boundCount);
+    }
+
+    private void addWord(int base, long word) {
+        for (long rest = word; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+            int start = Long.numberOfTrailingZeros(rest);
+            addRun(base + start, Long.numberOfTrailingZeros(~(rest >>> start)));
+        }
+    }
+
+    private void addRun(int first, int length) {
+        if (boundCount == 0 || bounds[boundCount - 1] != first - 1) {
+            if (boundCount == bounds.length) {
+                bounds = Arrays.copyOf(bounds, 2 * boundCount);
+            }
+            bounds[boundCount] = first;
+            boundCount += 2;
+        }
+        bounds[boundCount - 1] = first + length - 1;
+    }
+}

@@ -1,0 +1,63 @@
+package io.orthant.bitmap.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/** An immutable set of keys. Adding one takes constant time, and the first reader afterwards sorts. Thread-safe. */
+final class SortedKeys {
+    private sealed interface State {}
+
+    private record Sorted(TagKey[] keys) implements State {}
+
+    private record Added(SortedKeys previous, TagKey key) implements State {}
+
+    private volatile State state;
+
+    SortedKeys(TagKey[] sortedKeys) {
+        state = new Sorted(sortedKeys);
+    }
+
+    private SortedKeys(Added added) {
+        state = added;
+    }
+
+    SortedKeys withKey(TagKey key) {
+        return new SortedKeys(new Added(this, key));
+    }
+
+    /** Returns the keys in ascending order, not a copy. */
+    TagKey[] toArray() {
+        State current = state;
+        if (current instanceof Sorted(TagKey[] keys)) {
+            return keys;
+        }
+        List<TagKey> addedKeys = new ArrayList<>();
+        while (current instanceof Added(SortedKeys previous, TagKey key)) {
+            addedKeys.add(key);
+            current = previous.state;
+        }
+        Collections.sort(addedKeys);
+        TagKey[] keys = mergeKeys(((Sorted) current).keys(), addedKeys);
+        state = new Sorted(keys);
+        return keys;
+    }
+
+    private static TagKey[] mergeKeys(TagKey[] keys, List<TagKey> addedKeys) {
+        TagKey[] merged = new TagKey[keys.length + addedKeys.size()];
+        int count = 0;
+        int from = 0;
+        for (TagKey key : addedKeys) {
+            int position = ~Arrays.binarySearch(keys, from, keys.length, key);
+            if (position >= 0 && (count == 0 || !key.equals(merged[count - 1]))) {
+                System.arraycopy(keys, from, merged, count, position - from);
+                count += position - from;
+                from = position;
+                merged[count++] = key;
+            }
+        }
+        System.arraycopy(keys, from, merged, count, keys.length - from);
+        return Arrays.copyOf(merged, count + keys.length - from);
+    }
+}

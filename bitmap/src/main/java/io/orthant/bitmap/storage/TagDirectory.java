@@ -1,0 +1,129 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import java.util.Arrays;
+
+/** The entries of a range's tags by key index, in pages that forks share. A page holds one reference to each of its blocks. */
+final class TagDirectory {
+    /** A fork retains every page, and copying a page retains every block in it; 32 entries balance the two. */
+    private static final int PAGE_BITS = 5;
+
+    private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
+    private static final int PAGE_BYTES = PAGE_ENTRIES * Entries.BYTES;
+
+    private final NativeHeap heap;
+
+    /** 0 for a page without tags. */
+    private long[] pages = new long[0];
+
+    /** The pages that are known not to be shared, which saves an update the cache miss on the reference count. */
+    private boolean[] isExclusive = new boolean[0];
+
+    TagDirectory(NativeHeap heap) {
+        this.heap = heap;
+    }
+
+    /** Several threads may fork a directory that nobody writes. */
+    TagDirectory fork() {
+        TagDirectory copy = new TagDirectory(heap);
+        copy.pages = pages.clone();
+        copy.isExclusive = new boolean[pages.length];
+        Arrays.fill(isExclusive, false);
+        for (long page : pages) {
+            if (page != 0) {
+                heap.retain(page);
+            }
+        }
+        return copy;
+    }
+
+    /** Returns a directory with only the distinct {@code keys}, which shares their blocks. */
+    TagDirectory forkTags(TagKey[] keys) {
+        TagDirectory copy = new TagDirectory(heap);
+        for (TagKey key : keys) {
+            copyEntry(copy.provideEntry(key), findEntry(key));
+        }
+        return copy;
+    }
+
+    void release() {
+        for (long page : pages) {
+            releasePage(page);
+        }
+    }
+
+    /** Returns the address of an entry for reading, or 0 if its page does not exist. */
+    long findEntry(TagKey key) {
+        int index = key.getIndex();
+        int pageIndex = index >>> PAGE_BITS;
+        return pageIndex < pages.length && pages[pageIndex] != 0 ? locateEntry(pages[pageIndex], index) : 0;
+    }
+
+    long getHandle(TagKey key) {
+        long entry = findEntry(key);
+        return entry == 0 ? Blocks.ABSENT : Entries.getHandle(entry);
+    }
+
+    /** Returns the address of an entry for writing. Its block may still be shared. */
+    long provideEntry(TagKey key) {
+        int index = key.provideIndex();
+        int pageIndex = index >>> PAGE_BITS;
+        if (pageIndex >= pages.length || !isExclusive[pageIndex]) {
+            makeExclusive(pageIndex);
+        }
+        return locateEntry(pages[pageIndex], index);
+    }
+
+    /** Loads the entries with overlapping cache misses, and returns a value that keeps the JIT from removing the loads. */
+    int prefetchEntries(TagKey[] keys, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            long entry = findEntry(keys[index]);
+            sum += entry == 0 ? 0 : Entries.getTailCount(entry);
+        }
+        return sum;
+    }
+
+    private void makeExclusive(int pageIndex) {
+        if (pageIndex >= pages.length) {
+            pages = Arrays.copyOf(pages, pageIndex + pageIndex / 4 + 1);
+            isExclusive = Arrays.copyOf(isExclusive, pages.length);
+        }
+        long page = pages[pageIndex];
+        if (page == 0 || heap.isShared(page)) {
+            long copy = heap.allocate(PAGE_BYTES + Blocks.ALIGNMENT_BYTES);
+            Native.fill(locateEntry(copy, 0), PAGE_BYTES, 0);
+            for (int index = 0; index < PAGE_ENTRIES && page != 0; index++) {
+                copyEntry(locateEntry(copy, index), locateEntry(page, index));
+            }
+            pages[pageIndex] = copy;
+            releasePage(page);
+        }
+        isExclusive[pageIndex] = true;
+    }
+
+    private void copyEntry(long target, long source) {
+        // Read once, since a reader may install a block at any time.
+        long handle = Entries.getHandle(source);
+        Native.copy(target, source, Entries.BYTES);
+        Entries.setHandle(target, handle);
+        Blocks.retain(heap, handle);
+    }
+
+    private void releasePage(long page) {
+        if (page != 0) {
+            heap.release(page, this::releaseBlocks);
+        }
+    }
+
+    private void releaseBlocks(long page) {
+        for (int index = 0; index < PAGE_ENTRIES; index++) {
+            Blocks.release(heap, Entries.getHandle(locateEntry(page, index)));
+        }
+    }
+
+    private static long locateEntry(long page, int index) {
+        return Blocks.alignToCacheLine(page) + (long) (index & (PAGE_ENTRIES - 1)) * Entries.BYTES;
+    }
+}

@@ -1,0 +1,287 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.storage.Blocks.BITSET;
+import static io.orthant.bitmap.storage.Blocks.LIST;
+import static io.orthant.bitmap.storage.Blocks.RUNS;
+import static io.orthant.bitmap.storage.Blocks.TILE_BITS;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/** Adds and removes the rows of a resident tag, given its writable entry. It copies a shared block before the first edit. */
+final class TagEditor {
+    /** For more rows, encoding the tag again is faster than editing it row by row. */
+    private static final int MAX_SINGLE_EDIT_COUNT = 32;
+
+    /** A block that grows gets this fraction of spare capacity. */
+    private static final int SPARE_DIVISOR = 32;
+
+    private final NativeHeap heap;
+
+    TagEditor(NativeHeap heap) {
+        this.heap = heap;
+    }
+
+    /** Replaces the block and the tail, and takes over the reference to {@code handle}. */
+    void replaceBlock(long entry, long handle) {
+        swapBlock(entry, handle);
+        Entries.setTailCount(entry, 0);
+    }
+
+    void replaceRows(long entry, IdSet rows) {
+        if (rows.getCardinality() > Entries.TAIL_CAPACITY) {
+            replaceBlock(entry, BlockCodec.encode(heap, rows));
+        } else {
+            replaceBlock(entry, Blocks.EMPTY);
+            rows.forEach(row -> addToTail(entry, (int) row));
+        }
+    }
+
+    /** {@code rows} opens a cursor on {@code rowCount} rows that lie in the first {@code tileCount} tiles. */
+    void editRows(long entry, Supplier<IdSet.Cursor> rows, long rowCount, int tileCount, boolean isAdd) {
+        if (Blocks.getEncoding(Entries.getHandle(entry)) == BITSET
+                && prepareBitset(entry, isAdd ? tileCount : 0, rowCount)) {
+            BlockCodec.writeBits(Entries.getHandle(entry), rows.get(), isAdd);
+        } else if (rowCount > MAX_SINGLE_EDIT_COUNT) {
+            encodeAgain(entry, IdSets.collect(rows.get()), isAdd);
+        } else {
+            for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
+                for (int index = 0; index < tile.getCardinality(); index++) {
+                    editRow(entry, (int) tile.getBaseId() + tile.getValue(index), isAdd);
+                }
+            }
+        }
+    }
+
+    private void editRow(long entry, int row, boolean isAdd) {
+        int encoding = Blocks.getEncoding(Entries.getHandle(entry));
+        if (encoding == BITSET) {
+            if (prepareBitset(entry, isAdd ? (row >>> TILE_BITS) + 1 : 0, 1)) {
+                BlockCodec.writeBits(Entries.getHandle(entry), IdSet.of(row).openCursor(), isAdd);
+            } else {
+                encodeAgain(entry, IdSet.of(row), isAdd);
+            }
+        } else if (encoding == RUNS) {
+            editRuns(entry, row, isAdd);
+        } else if (isAdd) {
+            addToTail(entry, row);
+        } else {
+            removeFromList(entry, row);
+        }
+    }
+
+    private void encodeAgain(long entry, IdSet rows, boolean isAdd) {
+        IdSet members = Entries.readRows(entry);
+        replaceRows(entry, isAdd ? IdSets.unite(members, rows) : IdSets.subtract(members, rows));
+    }
+
+    /** Makes a bitset writable and at least {@code tileCount} tiles long, unless it would become too sparse. */
+    private boolean prepareBitset(long entry, int tileCount, long addedCount) {
+        long handle = Entries.getHandle(entry);
+        int oldTileCount = Blocks.getTileCount(handle);
+        if (tileCount <= oldTileCount) {
+            if (heap.isShared(Blocks.getBlock(handle))) {
+                resizeBlock(entry, oldTileCount, oldTileCount);
+            }
+            return true;
+        }
+        if (!hasCapacity(handle, tileCount)
+                && BlockCodec.chooseEncoding(2 * (Blocks.countRows(handle) + addedCount), tileCount) != BITSET) {
+            return false;
+        }
+        handle = resizeBlock(entry, tileCount, tileCount);
+        Native.fill(Blocks.getElementAddress(handle, oldTileCount), (tileCount - oldTileCount) * Blocks.TILE_BYTES, 0);
+        return true;
+    }
+
+    /** Does not read the block, so most adds cost the one cache miss on the entry. */
+    private void addToTail(long entry, int row) {
+        if (Entries.findTailRow(entry, row) >= 0) {
+            return;
+        }
+        int count = Entries.getTailCount(entry);
+        if (count < Entries.TAIL_CAPACITY) {
+            Entries.setTailRow(entry, count, row);
+            Entries.setTailCount(entry, count + 1);
+        } else {
+            mergeTail(entry, row);
+        }
+    }
+
+    private void mergeTail(long entry, int addedRow) {
+        int[] rows = new int[Entries.TAIL_CAPACITY + 1];
+        for (int index = 0; index < Entries.TAIL_CAPACITY; index++) {
+            rows[index] = Entries.getTailRow(entry, index);
+        }
+        rows[Entries.TAIL_CAPACITY] = addedRow;
+        Arrays.sort(rows);
+        long handle = Entries.getHandle(entry);
+        int encoding = Blocks.getEncoding(handle);
+        int tileCount = Math.max(Blocks.getTileCount(handle), (rows[Entries.TAIL_CAPACITY] >>> TILE_BITS) + 1);
+        if (encoding != BlockCodec.chooseEncoding((long) Blocks.getCount(handle) + rows.length, tileCount)) {
+            encodeAgain(entry, IdSet.of(addedRow), true);
+        } else {
+            insertRows(entry, rows, tileCount);
+            Entries.setTailCount(entry, 0);
+        }
+    }
+
+    /** Inserts ascending rows into a list from the back, so that each element moves once. */
+    private void insertRows(long entry, int[] rows, int tileCount) {
+        long handle = Entries.getHandle(entry);
+        int[] positions = new int[rows.length];
+        int newCount = 0;
+        for (int row : rows) {
+            rows[newCount] = row;
+            positions[newCount] = ~Blocks.findRow(handle, row);
+            newCount += positions[newCount] >= 0 ? 1 : 0;
+        }
+        int end = Blocks.getCount(handle);
+        handle = resizeBlock(entry, tileCount, end + newCount);
+        boolean isList = Blocks.getEncoding(handle) == LIST;
+        for (int index = newCount - 1, tile = tileCount; index >= 0; index--) {
+            moveElements(handle, positions[index], end, index + 1);
+            end = positions[index];
+            if (isList) {
+                Native.putChar(Blocks.getElementAddress(handle, end + index), rows[index]);
+                shiftTileStarts(handle, rows[index] >>> TILE_BITS, tile, index + 1);
+                tile = rows[index] >>> TILE_BITS;
+            } else {
+                Blocks.putInt(handle, end + index, rows[index]);
+            }
+        }
+    }
+
+    /** Removes at once, so that a count can treat the tail as one more operand of a union. */
+    private void removeFromList(long entry, int row) {
+        int tailIndex = Entries.findTailRow(entry, row);
+        if (tailIndex >= 0) {
+            int lastIndex = Entries.getTailCount(entry) - 1;
+            Entries.setTailRow(entry, tailIndex, Entries.getTailRow(entry, lastIndex));
+            Entries.setTailCount(entry, lastIndex);
+        }
+        int position = Blocks.findRow(Entries.getHandle(entry), row);
+        if (position >= 0) {
+            long handle = removeElement(entry, position);
+            if (Blocks.getEncoding(handle) == LIST) {
+                shiftTileStarts(handle, row >>> TILE_BITS, Blocks.getTileCount(handle), -1);
+            }
+        }
+    }
+
+    private void editRuns(long entry, int row, boolean isAdd) {
+        long handle = Entries.getHandle(entry);
+        int run = Blocks.findRow(handle, row);
+        if ((run >= 0) == isAdd) {
+            return;
+        }
+        if (!hasCapacity(handle, Blocks.getCount(handle) + 1)) {
+            // Scattered edits may have made another encoding better.
+            encodeAgain(entry, IdSet.of(row), isAdd);
+        } else if (isAdd) {
+            addToRuns(entry, ~run, row);
+        } else {
+            removeFromRun(entry, run, row);
+        }
+    }
+
+    private void addToRuns(long entry, int nextRun, int row) {
+        long handle = Entries.getHandle(entry);
+        int last = row;
+        if (nextRun < Blocks.getCount(handle) && Blocks.getInt(handle, 2 * nextRun) == row + 1) {
+            last = Blocks.getInt(handle, 2 * nextRun + 1);
+            handle = removeElement(entry, nextRun);
+        }
+        if (nextRun > 0 && Blocks.getInt(handle, 2 * nextRun - 1) == row - 1) {
+            writeRun(entry, nextRun - 1, Blocks.getInt(handle, 2 * nextRun - 2), last, false);
+        } else {
+            writeRun(entry, nextRun, row, last, true);
+        }
+    }
+
+    private void removeFromRun(long entry, int run, int row) {
+        int first = Blocks.getInt(Entries.getHandle(entry), 2 * run);
+        int last = Blocks.getInt(Entries.getHandle(entry), 2 * run + 1);
+        if (first == last) {
+            removeElement(entry, run);
+        }
+        if (row < last) {
+            writeRun(entry, run, row + 1, last, false);
+        }
+        if (row > first) {
+            writeRun(entry, run, first, row - 1, row < last);
+        }
+    }
+
+    private void writeRun(long entry, int run, int first, int last, boolean isInsertion) {
+        long handle = Entries.getHandle(entry);
+        int count = Blocks.getCount(handle);
+        int tileCount = Math.max(Blocks.getTileCount(handle), (last >>> TILE_BITS) + 1);
+        handle = resizeBlock(entry, tileCount, isInsertion ? count + 1 : count);
+        if (isInsertion) {
+            moveElements(handle, run, count, 1);
+        }
+        Blocks.putInt(handle, 2 * run, first);
+        Blocks.putInt(handle, 2 * run + 1, last);
+    }
+
+    private long removeElement(long entry, int position) {
+        int count = Blocks.getCount(Entries.getHandle(entry));
+        long handle = resizeBlock(entry, Blocks.getTileCount(Entries.getHandle(entry)), count);
+        moveElements(handle, position + 1, count, -1);
+        NativeHeap.setLength(Blocks.getBlock(handle), count - 1);
+        return handle;
+    }
+
+    /** Returns the handle of an unshared block with the old elements. Neither count may shrink. */
+    private long resizeBlock(long entry, int tileCount, int count) {
+        long old = Entries.getHandle(entry);
+        int encoding = Blocks.getEncoding(old);
+        if (hasCapacity(old, count)
+                && !heap.isShared(Blocks.getBlock(old))
+                && (encoding != LIST || tileCount == Blocks.getTileCount(old))) {
+            NativeHeap.setLength(Blocks.getBlock(old), count);
+            Entries.setHandle(entry, Blocks.createHandle(Blocks.getBlock(old), encoding, tileCount));
+            return Entries.getHandle(entry);
+        }
+        int oldCount = Blocks.getCount(old);
+        int spareCount = count / SPARE_DIVISOR + (encoding == BITSET ? 0 : Entries.TAIL_CAPACITY + 1);
+        long handle = Blocks.allocate(heap, encoding, tileCount, count, spareCount);
+        for (int tile = 0; encoding == LIST && tile <= tileCount; tile++) {
+            Blocks.putInt(handle, tile, tile < Blocks.getTileCount(old) ? Blocks.getInt(old, tile) : oldCount);
+        }
+        long elements = Blocks.getElementAddress(old, 0);
+        Native.copy(Blocks.getElementAddress(handle, 0), elements, Blocks.getElementAddress(old, oldCount) - elements);
+        swapBlock(entry, handle);
+        return handle;
+    }
+
+    private void swapBlock(long entry, long handle) {
+        Blocks.release(heap, Entries.getHandle(entry));
+        Entries.setHandle(entry, handle);
+    }
+
+    private boolean hasCapacity(long handle, int count) {
+        long block = Blocks.getBlock(handle);
+        return Blocks.getElementAddress(handle, count) <= block + heap.getCapacity(block);
+    }
+
+    private static void moveElements(long handle, int from, int to, int distance) {
+        long source = Blocks.getElementAddress(handle, from);
+        Native.copy(
+                Blocks.getElementAddress(handle, from + distance),
+                source,
+                Blocks.getElementAddress(handle, to) - source);
+    }
+
+    /** Adds {@code distance} to a list's start indexes of the tiles after {@code tile}, through {@code lastTile}. */
+    private static void shiftTileStarts(long handle, int tile, int lastTile, int distance) {
+        for (int index = tile + 1; index <= lastTile; index++) {
+            Blocks.putInt(handle, index, Blocks.getInt(handle, index) + distance);
+        }
+    }
+}

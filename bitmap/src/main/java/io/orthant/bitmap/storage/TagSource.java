@@ -1,0 +1,11 @@
+package io.orthant.bitmap.storage;
+
+/** The tags as one checkpoint saved them, readable until the last reference is released. Any thread may call it. */
+public interface TagSource {
+    /** Returns the verified content of a saved tag, or throws {@link UnreadableTagException}. */
+    StoredTag readTag(TagKey key);
+
+    void retain();
+
+    void release();
+}

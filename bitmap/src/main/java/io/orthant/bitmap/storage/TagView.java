@@ -1,0 +1,124 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.memory.NativeHeap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable window on the memory of one tag. Its addresses are valid until {@link #close} or the next {@link #open}, while
+ * the version is retained. The members are those of the block and those of the tail. A tile has 65,536 rows.
+ */
+public final class TagView implements AutoCloseable {
+    /** No block. */
+    public static final int EMPTY = Blocks.EMPTY;
+
+    /** One bit per row of each tile, aligned to a cache line. Never has a tail. */
+    public static final int BITSET = Blocks.BITSET;
+
+    /** For each tile and for the end, the 32-bit index of its first value; then each tile's sorted 16-bit values. */
+    public static final int LIST = Blocks.LIST;
+
+    /** Sorted 32-bit rows. */
+    public static final int ROWS = Blocks.ROWS;
+
+    /** Sorted pairs of 32-bit rows, the first and last of each run. Never has a tail. */
+    public static final int RUNS = Blocks.RUNS;
+
+    private long entry;
+    private long handle = EMPTY;
+    private int tailCount;
+    private boolean wasCold;
+
+    /** Not null if this view holds the only reference to its block. */
+    private @Nullable NativeHeap owningHeap;
+
+    /**
+     * Returns whether the tag exists; if not, it reads as empty. A cold tag is loaded, and stays resident if the budget
+     * allows.
+     *
+     * @throws UnreadableTagException if loading fails
+     */
+    public boolean open(RangeVersion version, TagKey key) {
+        close();
+        RangeContent content = version.getContent();
+        entry = content.directory.findEntry(key);
+        long found = entry == 0 ? Blocks.ABSENT : Entries.getHandle(entry);
+        wasCold = found == Blocks.COLD;
+        if (found == Blocks.ABSENT) {
+            return false;
+        }
+        handle = wasCold ? loadTag(content, key) : found;
+        tailCount = Entries.getTailCount(entry);
+        Entries.setAccessed(entry, true);
+        return true;
+    }
+
+    @Override
+    public void close() {
+        if (owningHeap != null) {
+            Blocks.release(owningHeap, handle);
+            owningHeap = null;
+        }
+        handle = EMPTY;
+        tailCount = 0;
+    }
+
+    /** Returns whether the last {@link #open} had to read the tag from a file. */
+    public boolean wasCold() {
+        return wasCold;
+    }
+
+    public int getEncoding() {
+        return Blocks.getEncoding(handle);
+    }
+
+    public long getAddress() {
+        return Blocks.getAddress(handle);
+    }
+
+    /** Returns the address of the first value of a {@link #LIST}. */
+    public long getValuesAddress() {
+        return Blocks.getBlock(handle) + Blocks.computeBytes(LIST, getTileCount(), 0);
+    }
+
+    public long getByteCount() {
+        return Blocks.getByteCount(handle);
+    }
+
+    /** Later tiles have no member in the block. */
+    public int getTileCount() {
+        return Blocks.getTileCount(handle);
+    }
+
+    /** Returns the number of values, rows or runs in the block, which may be 0. */
+    public int getCount() {
+        return Blocks.getCount(handle);
+    }
+
+    /** Returns an upper bound of the number of members, without reading a bitset. */
+    public long getMaxCardinality() {
+        return getEncoding() == BITSET
+                ? (long) getTileCount() * Blocks.TILE_ROWS
+                : Blocks.countRows(handle) + tailCount;
+    }
+
+    /** The tail has distinct 32-bit rows in any order. They may repeat members of the block, or lie past its tiles. */
+    public int getTailCount() {
+        return tailCount;
+    }
+
+    public long getTailAddress() {
+        return Entries.getTailAddress(entry);
+    }
+
+    public int getTailRow(int index) {
+        return Entries.getTailRow(entry, index);
+    }
+
+    private long loadTag(RangeContent content, TagKey key) {
+        long loaded = BlockCodec.encode(content.heap, content.readRows(key));
+        if (!content.heap.hasRoom() || !Entries.tryInstallHandle(entry, loaded)) {
+            owningHeap = content.heap;
+        }
+        return loaded;
+    }
+}

@@ -1,0 +1,51 @@
+# Dense rows
+
+## Problem
+
+A bit position was a user ID. A Snowflake or hashed ID is alone in its chunk of 65,536, so a count paid a container per user:
+25 to 5,000 times the dense cost, and 694 bytes per hashed user instead of 95. Strings were refused.
+
+## Decision
+
+Each range maps its IDs to rows by itself (`bitmap.rows`), so there is no global ID service and a write still needs only its range.
+A tile of 65,536 rows is either *direct*, the identity on one chunk, or *listed*, a page of explicit IDs. Listed IDs are a sorted base
+under a 16-way tree, followed by appended IDs in a hash table. A renumbering sorts them and drops retired rows.
+
+| Question | Chosen | Alternative |
+|---|---|---|
+| Search of the base | A static 16-way tree, descended by 128 IDs together: 105 to 127 ns per cold look-up in a prototype with 2^26 users | Binary search, 620 ns in that prototype. One hash table for all IDs was not built: by calculation 13 to 16 bytes per ID, and no order for exports |
+| Search in a node | Six scalar comparisons without a branch | The prototype used the Vector API, which is slow until compiled. The two were not timed against each other |
+| Scope of the identity | Per chunk | Per range, not built: one outlier, or chunks that arrive out of order, would break it |
+| When a chunk becomes direct | A guess when one update adds 1,024 IDs or continues a dense chunk; a renumbering keeps it from 5/6 occupancy on | Only at a renumbering, not built: a first load of dense IDs would go through the hash table |
+| A reader holds a version | Forks share the appended IDs and ignore those past their count | Copying the table per fork |
+| A deleted user returns | A new appended row, so that cold tags need no edit | Clearing the row in every tag |
+| Strings in a batch | Inside the chunk blocks of `IdSet`, with their positions. Routing, staging and paging stay unchanged, and only the entry node hashes | One table of strings per batch, not built. It would shrink bulk loads, which now log about 13 bytes plus the string per pair |
+| Hash of a string | SHA-256, because a warehouse must repeat `SAMPLE` | xxHash |
+
+The thresholds in `DensityPolicy` are derived from the targets, not tuned by measurement.
+
+## Outside the store
+
+- Requests, replaces and saves were charged 80 to 128 bytes of heap per chunk. Those charges are gone.
+- An import's buckets widen when they overflow, so that Snowflake IDs form a region for the import grid. No test covers this yet.
+- The last range splits after its last user whenever the ID space has room for as wide a range. A limit on the spacing had excluded Snowflake IDs.
+
+## Failure
+
+The first renumbering kept only the rows of known users. The members of a staged replace are not known yet, so it lost them.
+`RangeStoreTest.renumberingKeepsStagedUsersWhoAreNotKnownYet` shows it.
+
+## Measurements
+
+The targets are a count within 1.2x of dense IDs, an update within 1.5x, and 12 more bytes per integer ID.
+`io.orthant.benchmarks.ids.IdBenchmark` measures them on one thread and checks every count. **They are not measured at full size.**
+One run with 2^22 users did not finish within 170 s on a 32-core machine whose load average reached 97.
+`RowDictionaryTest` shows at most 9 bytes per sparse integer after a renumbering, and none for dense IDs.
+
+## Open
+
+- `orthant bench --ids snowflake|hashed` has not run on a cluster, and does not support strings.
+- The simulator has one scripted scenario per integer kind. It has no strings, and its random runs use only listed rows.
+- Hashing turns the runs of clustered tags into lists, which no dictionary undoes.
+- A query on part of a range scans all appended IDs. Digests cover a string's position, not its bytes.
+- `ImportTest` has not run since the charges per chunk were removed, and `IdSelector` has no test of its own for colliding strings.

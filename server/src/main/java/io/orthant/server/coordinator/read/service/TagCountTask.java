@@ -1,0 +1,76 @@
+package io.orthant.server.coordinator.read.service;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Audience;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.evaluation.TagCounts;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts an audience in the tags of one range. */
+final class TagCountTask extends EvaluationTask {
+    private final Request.TagQuery query;
+    private final RangeVersion version;
+    private final IdInterval interval;
+    private final BooleanSupplier isAbandoned;
+    private final Consumer<Response.@Nullable TagTotals> callback;
+    private final TagTotalsBuilder builder = new TagTotalsBuilder();
+    private long audienceSize;
+
+    /** Takes over a reference to {@code version}. {@code callback} runs on a worker, with null if the task ends early. */
+    TagCountTask(
+            Request.TagQuery query,
+            RangeVersion version,
+            IdInterval interval,
+            BooleanSupplier isAbandoned,
+            Consumer<Response.@Nullable TagTotals> callback) {
+        this.query = query;
+        this.version = version;
+        this.interval = interval;
+        this.isAbandoned = isAbandoned;
+        this.callback = callback;
+    }
+
+    @Override
+    void startTask() {
+        addCleanup(version::release);
+        Plan plan = Plan.compile(ExpressionParser.parse(query.expression()));
+        addStep(Evaluator.startAudience(plan, version, interval), audience -> {
+            audienceSize = audience.getCardinality();
+            List<String> tags = query.tags();
+            if (tags == null) {
+                addStep(() -> countPage(audience, query.fromTag()));
+            } else {
+                addStep(Evaluator.startTagCounts(audience, tags), counts -> builder.addTags(tags, counts));
+            }
+        });
+    }
+
+    private void countPage(Audience audience, @Nullable String fromTag) {
+        long minCount = query.pruningDivisor() == 0 ? 0 : audienceSize / query.pruningDivisor();
+        TagCounts page = Evaluator.getForCurrentThread()
+                .countTags(audience, query.prefix(), fromTag, query.limit() - builder.getTagCount(), minCount);
+        builder.recordOmission(page.omittedBound());
+        builder.addTags(page.tags(), page.counts());
+        if (page.nextTag() != null && builder.getTagCount() < query.limit()) {
+            addStep(() -> countPage(audience, page.nextTag()));
+        }
+    }
+
+    @Override
+    boolean isAbandoned() {
+        return isAbandoned.getAsBoolean();
+    }
+
+    @Override
+    void finishTask(boolean isComplete) {
+        callback.accept(isComplete ? builder.build(audienceSize) : null);
+    }
+}

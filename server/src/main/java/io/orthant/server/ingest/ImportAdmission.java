@@ -1,0 +1,168 @@
+package io.orthant.server.ingest;
+
+import io.orthant.bitmap.segment.InputFile;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.codec.Checksums;
+import io.orthant.server.runtime.Disk;
+import io.orthant.server.runtime.Environment;
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the imports that run at once. Those whose body is still arriving get at most half of the permits, and further
+ * bodies are received into files, so slow senders cannot block other imports. See journal/stalled-uploads.md.
+ */
+final class ImportAdmission {
+    /** The peak heap use of one import: its reader, the start of its spool, and its batches in flight with their parts. */
+    private static final long BYTES_PER_IMPORT = 32 << 20;
+
+    /** The buffers of an upload that has no permit to run. */
+    private static final long BYTES_PER_UPLOAD = 512 << 10;
+
+    /** Running imports get a quarter of the heap, and so do the buffers of uploads. */
+    private static final int HEAP_DIVISOR = 4;
+
+    private static final int BLOCK_BYTES = 64 << 10;
+
+    /** The client sees no progress while the file is imported, which must take less than its timeout. */
+    private static final long MAX_FILE_BYTES = 1 << 30;
+
+    /** Twice the free space below which a node refuses bulk writes. */
+    private static final long MIN_FREE_DISK_BYTES = 2L << 30;
+
+    private final String nodeId;
+    private final Disk disk;
+    private final Semaphore uploadPermits;
+    private final Semaphore streamPermits;
+    private final Semaphore runPermits;
+
+    ImportAdmission(Environment environment) {
+        nodeId = environment.nodeId();
+        disk = environment.disk();
+        long budgetBytes = environment.heapBytes() / HEAP_DIVISOR;
+        int maxRunningCount = Math.clamp(budgetBytes / BYTES_PER_IMPORT, 1, 32);
+        uploadPermits = new Semaphore(Math.clamp(budgetBytes / BYTES_PER_UPLOAD, 1, 1_024));
+        streamPermits = new Semaphore(Math.max(1, maxRunningCount / 2), true);
+        runPermits = new Semaphore(maxRunningCount, true);
+    }
+
+    Upload createUpload(long uploadId) {
+        return new Upload(BatchSpool.FILE_PREFIX + "body-" + uploadId);
+    }
+
+    /** The permits and the temporary file of one import. */
+    final class Upload implements Closeable {
+        private final String fileName;
+        private final List<Semaphore> heldPermits = new ArrayList<>();
+        private final List<Integer> blockChecksums = new ArrayList<>();
+        private Disk.@Nullable OutputFile file;
+
+        private Upload(String fileName) {
+            this.fileName = fileName;
+        }
+
+        /**
+         * Receives {@code body} until the import may run, and returns a stream of the whole body.
+         *
+         * @throws OrthantException {@code overloaded} if the wait for a permit exceeds {@code timeout}
+         */
+        InputStream awaitAdmission(InputStream body, Duration timeout) throws IOException {
+            acquirePermit(uploadPermits, Duration.ZERO);
+            byte[] block = body.readNBytes(BLOCK_BYTES);
+            while (block.length == BLOCK_BYTES && !tryAcquirePermit(streamPermits, Duration.ZERO)) {
+                if (!tryWriteBlock(block)) {
+                    acquirePermit(streamPermits, timeout);
+                    break;
+                }
+                block = body.readNBytes(BLOCK_BYTES);
+            }
+            acquirePermit(runPermits, timeout);
+            return new SequenceInputStream(
+                    Collections.enumeration(List.of(openFile(), new ByteArrayInputStream(block), body)));
+        }
+
+        private boolean tryWriteBlock(byte[] block) {
+            try {
+                if (blockChecksums.size() >= MAX_FILE_BYTES / BLOCK_BYTES
+                        || disk.getFreeBytes() < MIN_FREE_DISK_BYTES) {
+                    return false;
+                }
+                if (file == null) {
+                    file = disk.createFile(fileName);
+                }
+                file.write(ByteBuffer.wrap(block));
+                blockChecksums.add(Checksums.computeCrc32c(ByteBuffer.wrap(block)));
+                return true;
+            } catch (IOException e) {
+                throw ImportStage.createDiskError(e);
+            }
+        }
+
+        /** Reads each block only when the stream reaches it. */
+        private InputStream openFile() {
+            return new SequenceInputStream(Collections.enumeration(new AbstractList<InputStream>() {
+                @Override
+                public int size() {
+                    return blockChecksums.size();
+                }
+
+                @Override
+                public InputStream get(int blockIndex) {
+                    return new ByteArrayInputStream(readBlock(blockIndex));
+                }
+            }));
+        }
+
+        private byte[] readBlock(int blockIndex) {
+            try (InputFile input = disk.openFile(fileName)) {
+                byte[] block = new byte[BLOCK_BYTES];
+                input.readBytes((long) blockIndex * BLOCK_BYTES, block, BLOCK_BYTES);
+                if (Checksums.computeCrc32c(ByteBuffer.wrap(block)) != blockChecksums.get(blockIndex)) {
+                    throw new IOException("the temporary file " + fileName + " is damaged in block " + blockIndex);
+                }
+                return block;
+            } catch (IOException e) {
+                throw ImportStage.createDiskError(e);
+            }
+        }
+
+        private void acquirePermit(Semaphore permits, Duration timeout) {
+            if (!tryAcquirePermit(permits, timeout)) {
+                throw new OrthantException(
+                        ErrorCode.OVERLOADED,
+                        "node " + nodeId + " is at its limit of concurrent imports; nothing was imported");
+            }
+        }
+
+        private boolean tryAcquirePermit(Semaphore permits, Duration timeout) {
+            try {
+                return permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS) && heldPermits.add(permits);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                return false;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            heldPermits.forEach(Semaphore::release);
+            if (file != null) {
+                file.close();
+                disk.deleteFile(fileName);
+            }
+        }
+    }
+}

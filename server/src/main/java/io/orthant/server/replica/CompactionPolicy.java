@@ -1,0 +1,99 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.segment.PurgeState;
+import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.bitmap.segment.SegmentSource;
+import io.orthant.bitmap.storage.RangeStore;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Decides how much of one replica's files a checkpoint rewrites, and when they need a compaction (journal/verified-reads.md). */
+final class CompactionPolicy {
+    /** How much a compaction is needed apart from the size of the delta files. */
+    enum Urgency {
+        NONE,
+        DUE,
+        /** The deleted data has waited so long that compactions must not pause. */
+        OVERDUE
+    }
+
+    /** All deletions and drops of this period share one compaction. It leaves as long again to compact a whole node. */
+    static final long PURGE_DELAY_MILLIS = TimeUnit.MINUTES.toMillis(30);
+
+    private static final long OVERDUE_MILLIS = TimeUnit.MINUTES.toMillis(40);
+
+    /** Each byte of a delta file causes this many bytes of compaction. Larger delta files would slow down a start. */
+    private static final int BASE_BYTES_PER_DELTA_BYTE = 4;
+
+    /** The log entries of scattered updates are about this many times the size of their delta file. */
+    private static final int ENTRY_BYTES_PER_DELTA_BYTE = 4;
+
+    /** A delta file is merged with the later ones once they have this many times its size. */
+    private static final int MERGE_FACTOR = 2;
+
+    /** Bounds the open files, and the reads that one cold tag takes. */
+    private static final int MAX_DELTA_FILE_COUNT = 8;
+
+    private final long replayEndIndex;
+    private long cleanMillis;
+
+    /** @param replayEndIndex the last log entry that may be older than this replica object */
+    CompactionPolicy(List<SegmentFile> files, long replayEndIndex) {
+        this.replayEndIndex = replayEndIndex;
+        cleanMillis = files.isEmpty() ? 0 : files.getLast().getPurgeState().cleanMillis();
+    }
+
+    /**
+     * Returns how many files stay when {@code entryBytes} of log entries are saved; 0 for a compaction.
+     *
+     * @param fileBytes the sizes of the base file and the delta files, oldest first
+     */
+    static int countRetainedFiles(long[] fileBytes, long entryBytes) {
+        int retainedCount = fileBytes.length > MAX_DELTA_FILE_COUNT ? 1 : fileBytes.length;
+        long laterBytes = 0;
+        for (int index = fileBytes.length - 1; index > 0; index--) {
+            if (laterBytes >= MERGE_FACTOR * fileBytes[index]) {
+                retainedCount = Math.min(retainedCount, index);
+            }
+            laterBytes += fileBytes[index];
+        }
+        long deltaBytes = laterBytes + entryBytes / ENTRY_BYTES_PER_DELTA_BYTE;
+        return fileBytes.length == 0 || deltaBytes * BASE_BYTES_PER_DELTA_BYTE >= fileBytes[0] ? 0 : retainedCount;
+    }
+
+    static boolean gainsFromRenumbering(RangeStore store) {
+        return store.getVersion().hasHiddenRows()
+                || store.getVersion().getDictionary().needsRenumbering();
+    }
+
+    /** Must be called regularly: the last call that finds no deleted data starts the delay for what is deleted later. */
+    Urgency updateUrgency(RangeStore store, long appliedIndex, long nowMillis) {
+        boolean hasDeletedData = store.getVersion().hasHiddenRows() || hasDroppedTags(store);
+        // A clock that was set back must not extend the delay.
+        if ((!hasDeletedData && appliedIndex >= replayEndIndex) || nowMillis < cleanMillis) {
+            cleanMillis = nowMillis;
+        }
+        long waitedMillis = hasDeletedData ? nowMillis - cleanMillis : 0;
+        if (waitedMillis >= OVERDUE_MILLIS) {
+            return Urgency.OVERDUE;
+        }
+        boolean slowsCounts = store.getVisibleShare() < 1
+                || store.getVersion().getDictionary().needsRenumbering();
+        return slowsCounts || waitedMillis >= PURGE_DELAY_MILLIS ? Urgency.DUE : Urgency.NONE;
+    }
+
+    /** Returns the state for a file that keeps the deleted data of {@code store}. */
+    PurgeState getPurgeState(RangeStore store) {
+        return new PurgeState(cleanMillis, hasDroppedTags(store));
+    }
+
+    void recordFile(SegmentFile file) {
+        cleanMillis = Math.max(cleanMillis, file.getPurgeState().cleanMillis());
+    }
+
+    private static boolean hasDroppedTags(RangeStore store) {
+        List<SegmentFile> files = SegmentSource.listFiles(store);
+        return store.hasUnsavedDrops()
+                || (!files.isEmpty() && files.getLast().getPurgeState().hasDroppedTags());
+    }
+}

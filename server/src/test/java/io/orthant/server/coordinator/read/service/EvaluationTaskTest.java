@@ -1,0 +1,59 @@
+package io.orthant.server.coordinator.read.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.storage.UnreadableTagException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EvaluationTaskTest {
+    private final List<String> events = new ArrayList<>();
+    private boolean isCancelled;
+    private Runnable secondStep = () -> events.add("second");
+    private final EvaluationTask task = new EvaluationTask() {
+        @Override
+        void startTask() {
+            addCleanup(() -> events.add("release version"));
+            addCleanup(() -> events.add("close tags"));
+            addStep(() -> {
+                events.add("first");
+                addStep(secondStep);
+            });
+        }
+
+        @Override
+        boolean isAbandoned() {
+            return isCancelled;
+        }
+
+        @Override
+        void finishTask(boolean isComplete) {
+            events.add("complete=" + isComplete);
+        }
+    };
+
+    @Test
+    void runsOneStepPerSlice() {
+        assertThat(List.of(task.runSlice(), task.runSlice())).containsExactly(false, true);
+        assertThat(events).containsExactly("first", "second", "close tags", "release version", "complete=true");
+    }
+
+    @Test
+    void endsInTheFirstSliceAfterCancellation() {
+        assertThat(task.runSlice()).isFalse();
+        isCancelled = true;
+        assertThat(task.runSlice()).isTrue();
+        assertThat(events).containsExactly("first", "close tags", "release version", "complete=false");
+    }
+
+    @Test
+    void unreadableTagLeavesTheTaskIncomplete() {
+        secondStep = () -> {
+            throw new UnreadableTagException("injected", new IOException());
+        };
+        assertThat(List.of(task.runSlice(), task.runSlice())).containsExactly(false, true);
+        assertThat(events).endsWith("release version", "complete=false");
+    }
+}

@@ -1,0 +1,129 @@
+package io.orthant.server.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.ids.StringId;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.BundleWriter;
+import io.orthant.client.api.IdType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class StringImportTest {
+    /** All IDs of one length collide. */
+    private static final IdScheme SCHEME = new IdScheme(IdType.STRING, utf8 -> utf8.length);
+
+    private final Map<String, Set<String>> tags = new HashMap<>();
+
+    @Test
+    void keepsCollidingIdsApartAndAppliesRowsInOrder() throws IOException {
+        readTable(
+                "\uFEFFReport\r\nuser_id,tag,op\r\n007,a,add\r\n7,a,add\r\nann,a,add\r\nAnn,a,add\r\nann,a,remove\r\n"
+                        + "bob,a,remove\r\n bob ,a,add\r\n\"Doe, \"\"J\"\"\",b,add\r\n\"NULL\",b,add\r\n12e45,b,add\r\n",
+                null,
+                TableUsage.CSV_IMPORT);
+        assertThat(tags)
+                .isEqualTo(Map.of("a", Set.of("007", "7", "Ann", "bob"), "b", Set.of("Doe, \"J\"", "NULL", "12e45")));
+    }
+
+    @Test
+    void readsEachLineOfAnIdListVerbatim() throws IOException {
+        List<String> userIds =
+                List.of("ann", "id", "user", "a,b", "\"quoted\"", "\"open", "auth0|1", "größe", "-42", "x".repeat(256));
+        readTable(String.join("\n", userIds), "a", TableUsage.ID_IMPORT);
+        readTable("ID\nann\n", "b", TableUsage.ID_IMPORT);
+        assertThat(tags).isEqualTo(Map.of("a", Set.copyOf(userIds), "b", Set.of("ann")));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '>', textBlock = """
+        email/ann@example.org > could be a header or an ID
+        ann/user_id/bob > could be a title or a row
+        ann,bob > could belong to the ID
+        uid,name/7,Ann > could belong to the ID
+        "ann"/"bob" > could belong to the ID
+        ann/NULL > stands for a missing value
+        ann/1.23457E+18 > scientific notation
+        ann/b\uFFFDb > is not valid UTF-8
+        ann/b\7b > control character
+        """)
+    void refusesAmbiguousInput(String lines, String cause) {
+        assertThatThrownBy(() -> readTable(lines.replace('/', '\n'), "a", TableUsage.ID_IMPORT))
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void readsABundleWithSeveralIdTables() throws IOException {
+        List<String> userIds =
+                IntStream.range(0, 70_000).mapToObj(index -> "u" + index).toList();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        BundleWriter bundle = new BundleWriter(bytes);
+        bundle.write(
+                userIds,
+                Map.of(
+                        "all",
+                        RoaringBitmap.bitmapOfRange(0, 70_000),
+                        "few",
+                        RoaringBitmap.bitmapOf(0, 65_535, 65_536),
+                        "empty",
+                        new RoaringBitmap()));
+        bundle.finish();
+        readBundle(bytes, IdScheme.of(IdType.STRING));
+        assertThat(tags)
+                .isEqualTo(Map.of(
+                        "all", new HashSet<>(userIds), "few", Set.of("u0", "u65535", "u65536"), "empty", Set.of()));
+        assertThatThrownBy(() -> readBundle(bytes, IdScheme.INTEGER))
+                .hasMessageContaining("needs a cluster of string IDs");
+    }
+
+    @Test
+    void refusesAnIndexPastTheIdTable() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        BundleWriter bundle = new BundleWriter(bytes);
+        bundle.write(List.of("ann"), Map.of());
+        bundle.write("a", RoaringBitmap.bitmapOf(1));
+        bundle.finish();
+        assertThatThrownBy(() -> readBundle(bytes, SCHEME))
+                .hasMessageContaining("the index 1, but the ID table has 1 IDs");
+    }
+
+    private void readBundle(ByteArrayOutputStream bytes, IdScheme scheme) throws IOException {
+        new RoaringImportReader(new ByteArrayInputStream(bytes.toByteArray()), scheme, this::applyBatch).readBundle();
+    }
+
+    private void readTable(String text, @Nullable String tag, TableUsage usage) throws IOException {
+        new TableImportReader(
+                        new ByteArrayInputStream(text.getBytes(UTF_8)),
+                        tag,
+                        usage,
+                        SCHEME,
+                        Runnable::run,
+                        TableImportReader.BLOCK_BYTES,
+                        this::applyBatch)
+                .readRows();
+    }
+
+    private void applyBatch(ImportBatch batch) {
+        for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+            Set<String> members = tags.computeIfAbsent(update.getTag(), _ -> new HashSet<>());
+            IdSets.collect(update.getIds()).listStrings().stream()
+                    .map(StringId::toString)
+                    .forEach(update.getKind() == UpdateBatch.Kind.ADD ? members::add : members::remove);
+        }
+    }
+}

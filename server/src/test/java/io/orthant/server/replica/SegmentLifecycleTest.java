@@ -1,0 +1,116 @@
+package io.orthant.server.replica;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdHash;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.simulated.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When segment files are rewritten, and what happens if they cannot be read. */
+class SegmentLifecycleTest extends ReplicaHostFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsAReplicaWhoseSegmentIsUnreadable(boolean isFoundAtTheStart) {
+        addUsers(0, 1000);
+        listFiles("n2", "segment-").forEach(getDisk("n2")::makeUnreadable);
+        if (isFoundAtTheStart) {
+            restartNode("n2");
+        }
+        simulation.waitUntil(() -> !listFiles("n2", "quarantine-segment-").isEmpty(), TIMEOUT);
+        awaitCount(0, 1000, "n2");
+        assertThat(getDamageCount("n2")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE_USERS,false", "DELETE_USERS,true", "DROP,true"})
+    void removesDeletedDataByOneCompactionWithinAnHour(Kind kind, boolean isRestartedRegularly) {
+        changeMembers(0, "n1");
+        List.of("n2", "n3", "n4").forEach(this::stopNode);
+        String secret = "personal-data";
+        applyUpdate(Kind.ADD, kind == Kind.DROP ? secret : "a", List.of(kind == Kind.DROP ? "user-0" : secret));
+        applyUpdate(
+                Kind.ADD,
+                "a",
+                IntStream.range(0, 4000).mapToObj(index -> "user-" + index).toList());
+        simulation.runFor(Duration.ofSeconds(5));
+        List<String> oldNames = listFiles("n1", "segment-");
+        assertThat(listFilesContaining(secret)).containsAnyElementsOf(oldNames);
+
+        applyUpdate(
+                kind, kind == Kind.DROP ? secret : UpdateBatch.NO_TAG, kind == Kind.DROP ? List.of() : List.of(secret));
+        for (int minute = 10; minute <= 60; minute += 10) {
+            if (isRestartedRegularly) {
+                restartNode("n1");
+            }
+            simulation.runFor(Duration.ofMinutes(10));
+            if (minute <= 20) {
+                assertThat(listFiles("n1", "segment-")).containsAll(oldNames);
+            }
+        }
+        assertThat(listFilesContaining(secret)).isEmpty();
+        assertThat(listFiles("n1", "segment-")).hasSize(getDisk("n1").countOpenInputFiles());
+        awaitCount(0, 4000, "n1");
+    }
+
+    @Test
+    void closesEveryFileThatSplitsAndSnapshotsHaveReplaced() {
+        splitAndTruncateLogWithout("n3");
+        startNode("n3");
+        changeMembers(0, "n2", "n3", "n4");
+        awaitCount(0, 3000, "n3", "n4");
+        simulation.runFor(Duration.ofSeconds(30));
+        for (String nodeId : hosts.keySet()) {
+            assertThat(listFiles(nodeId, "segment-"))
+                    .as(nodeId)
+                    .hasSize(getDisk(nodeId).countOpenInputFiles());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50_000, 500_000, 5_000_000})
+    void boundsTheFilesAndTheRewrittenBytesForAnyCheckpointSize(long deltaBytes) {
+        long baseBytes = 70_000_000;
+        int checkpointCount = 2000;
+        List<Long> sizes = new ArrayList<>(List.of(baseBytes));
+        long writtenBytes = 0;
+        for (int index = 0; index < checkpointCount; index++) {
+            int retainedCount = CompactionPolicy.countRetainedFiles(
+                    sizes.stream().mapToLong(size -> size).toArray(), 4 * deltaBytes);
+            List<Long> replaced = sizes.subList(retainedCount, sizes.size());
+            long newBytes = retainedCount == 0 ? baseBytes : replaced.stream().reduce(deltaBytes, Long::sum);
+            replaced.clear();
+            sizes.add(newBytes);
+            writtenBytes += newBytes;
+            assertThat(sizes).hasSizeLessThanOrEqualTo(9);
+        }
+        assertThat(writtenBytes).isLessThan(12L * checkpointCount * deltaBytes);
+    }
+
+    private void applyUpdate(Kind kind, String tag, List<String> userIds) {
+        IdSet ids = IdSet.ofStrings(
+                userIds.stream().map(id -> StringId.parse(id, IdHash.SHA_256)).toList());
+        byte[] batch = new UpdateBatch.Builder().append(kind, tag, ids).build().getBytes();
+        assertThat(propose(0, new Write(IdInterval.ALL, "producer", ++sequence, new Operation.Update(batch))))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    private List<String> listFilesContaining(String text) {
+        SimulatedDisk disk = getDisk("n1");
+        return disk.listFiles().stream()
+                .filter(name -> new String(disk.getContent(name), ISO_8859_1).contains(text))
+                .toList();
+    }
+}

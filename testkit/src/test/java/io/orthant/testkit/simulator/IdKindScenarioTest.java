@@ -1,0 +1,94 @@
+package io.orthant.testkit.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.benchmarks.workload.IdKind;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.node.NodeCore;
+import io.orthant.server.simulated.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Takes enough users for direct tiles and renumbering through deletions, a split, a power cut and a move. */
+class IdKindScenarioTest {
+    private static final int USER_COUNT = 70_000;
+    private static final WriteOptions OPTIONS = WriteOptions.withTimeout(Scenario.TIMEOUT);
+
+    private final Scenario scenario = new Scenario();
+
+    @ParameterizedTest
+    @EnumSource(names = {"DENSE", "SNOWFLAKE", "HASHED"})
+    void deletedUsersRegainNoTagAndLeaveTheSegmentFiles(IdKind kind) {
+        IdSet deletedIds = toIds(kind, LongStream.range(0, USER_COUNT).filter(user -> user % 7 == 0));
+        IdSet returningIds = toIds(kind, LongStream.range(0, USER_COUNT).filter(user -> user % 14 == 0));
+        addUsers("old", toIds(kind, LongStream.range(0, USER_COUNT)));
+        scenario.runForMillis(30_000);
+        if (kind != IdKind.DENSE) {
+            assertThat(isInSegmentFile(kind.toInteger(7))).isTrue();
+        }
+        scenario.simulation.awaitResult(getCore().getWrites().deleteUsers(deletedIds, OPTIONS));
+        addUsers("new", returningIds);
+
+        long rightRangeId = kind.toInteger(IdSet.CHUNK_SIZE) >>> IdInterval.CHUNK_BITS;
+        scenario.splitRange(rightRangeId);
+        scenario.getNode("n1").getMachine().cutPower();
+        scenario.getNode("n1").start();
+        scenario.cluster.waitUntilRecovered();
+        scenario.moveReplica(rightRangeId, "n3", "n4");
+        scenario.runForMillis(30_000);
+        scenario.cluster.waitUntilRecovered();
+
+        assertThat(listUsers("old"))
+                .isEqualTo(toIds(kind, LongStream.range(0, USER_COUNT).filter(user -> user % 7 != 0)));
+        assertThat(listUsers("new")).isEqualTo(returningIds);
+        if (kind != IdKind.DENSE) {
+            assertThat(isInSegmentFile(kind.toInteger(7))).isFalse();
+        }
+    }
+
+    private static IdSet toIds(IdKind kind, LongStream users) {
+        return IdSet.of(users.map(kind::toInteger).toArray());
+    }
+
+    private void addUsers(String tag, IdSet ids) {
+        UpdateBatch batch =
+                new UpdateBatch.Builder().append(UpdateBatch.Kind.ADD, tag, ids).build();
+        scenario.simulation.awaitResult(getCore().getWrites().update(batch, OPTIONS));
+    }
+
+    private IdSet listUsers(String tag) {
+        IdSet.Builder ids = new IdSet.Builder();
+        for (Long fromId = 0L; fromId != null; ) {
+            ReadOptions options = new ReadOptions(IdInterval.ofHalfOpen(fromId, null), false, 5000);
+            var page = scenario.simulation.awaitResult(getCore().getQueries().listUsers(tag, 9_999, options, _ -> {}));
+            LongStream.of(page.userIds()).forEach(ids::add);
+            fromId = page.nextId();
+        }
+        return ids.build();
+    }
+
+    private boolean isInSegmentFile(long userId) {
+        String bytes = new String(
+                ByteBuffer.allocate(Long.BYTES)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putLong(userId)
+                        .array(),
+                ISO_8859_1);
+        SimulatedDisk disk = scenario.getNode("n1").getMachine().getDisk();
+        return disk.listFiles().stream()
+                .filter(name -> name.contains("seg"))
+                .anyMatch(name -> new String(disk.getContent(name), ISO_8859_1).contains(bytes));
+    }
+
+    private NodeCore getCore() {
+        return scenario.getEndpoint().findCore();
+    }
+}
