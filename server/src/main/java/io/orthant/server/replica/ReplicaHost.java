@@ -73,10 +73,9 @@ public final class ReplicaHost implements LocalReplicas {
     private @Nullable ReplicaMetrics metrics;
     private boolean isStarted;
     private long tickCount;
-
-    /** @param acceptsDataLoss for 15 minutes, lets a range that lost two replicas continue from the newest log that is left */
     private boolean isStopping;
 
+    /** @param acceptsDataLoss for 15 minutes, lets a range that lost two replicas continue from the newest log that is left */
     public ReplicaHost(Environment environment, Transport transport, boolean acceptsDataLoss) {
         this.environment = environment;
         this.transport = transport;
