@@ -2,7 +2,6 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
-import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -38,8 +37,9 @@ public final class Plan implements Selector {
     }
 
     @Override
-    public IdSet selectRows(RangeVersion version) {
-        return Evaluator.startRows(this, version, IdInterval.ALL).finish();
+    public void selectRows(RangeVersion version, ObjIntConsumer<long[]> consumer) {
+        new SlicedEvaluation<>(workspace -> startPass(workspace, version, IdInterval.ALL, consumer), () -> true)
+                .finish();
     }
 
     /** Appends the steps that write the result to {@code register}. */

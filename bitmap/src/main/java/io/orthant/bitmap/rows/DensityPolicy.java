@@ -8,8 +8,8 @@ final class DensityPolicy {
     /** Leaves half of the rows for listed IDs, whatever the guesses. */
     static final int MAX_GUESSED_TILE_COUNT = TileMap.MAX_TILE_COUNT / 2;
 
-    /** With fewer users, the unused rows of a direct tile would slow a count by more than a fifth. */
-    private static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS * 5 / 6;
+    /** With more users, listing a chunk's IDs would take the memory of over 17 bitsets, to speed a count by under 4x. */
+    private static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS / 4;
 
     /** If one tag has this many new users in a chunk, all tags together probably fill it. */
     private static final int MIN_GUESSED_CARDINALITY = 1024;

@@ -3,37 +3,47 @@ package io.orthant.bitmap.rows;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** A new dictionary for some rows of an old one, with direct tiles for the dense chunks and all other IDs in its sorted base. */
 public final class Renumbering implements AutoCloseable {
     /** Bounds the IDs that are on the Java heap at a time. */
     private static final int STEP_ROWS = 1 << 19;
 
+    private static final int PART_ROWS = RowSet.PART_TILES * TileMap.TILE_ROWS;
+
     private final RowDictionary original;
     private final RowDictionary dictionary;
-    private final RowMask keptRows;
 
-    /** For each old tile that does not move whole, the new row of each row, or -1. */
-    private final int[] @Nullable [] newRowsByTile;
+    /** For a tile that moves whole, the bitset of its kept rows; for another, the new row of each row, or -1. */
+    private final NativeBuffer tables;
+
+    /** By old tile, the offset in {@link #tables}, or -1 if the tile keeps no row. */
+    private final long[] tableOffsets;
+
+    /** By part of the new rows, the parts of the old rows that it takes rows from. */
+    private final BitSet[] sourceParts;
 
     private final RowSorter sorter = new RowSorter();
 
     /** {@code rows} must not be retired. */
-    Renumbering(NativeHeap heap, RowDictionary original, IdInterval interval, IdSet rows) {
+    Renumbering(NativeHeap heap, RowDictionary original, IdInterval interval, RowSet rows) {
         this.original = original;
-        keptRows = RowMask.EMPTY.withRows(rows);
         IdColumn sparseIds = new IdColumn(heap);
         LongStream.Builder denseChunks = LongStream.builder();
-        long remainingCount = rows.getCardinality();
+        long remainingCount = rows.countRows();
         for (long fromId = interval.firstId(); remainingCount > 0; ) {
             long lastId = original.findLastId(fromId, STEP_ROWS) | (IdSet.CHUNK_SIZE - 1);
-            IdSet ids = original.toIds(IdSets.intersect(rows, original.selectRows(new IdInterval(fromId, lastId))));
+            IdSet ids = original.toIds(original.selectRowSet(new IdInterval(fromId, lastId))
+                    .intersect(rows)
+                    .collectRows());
             for (IdSet.Cursor chunk = ids.openCursor(); chunk.next(); ) {
                 remainingCount -= chunk.getCardinality();
                 if (DensityPolicy.isDense(chunk, remainingCount == 0)) {
@@ -48,13 +58,15 @@ public final class Renumbering implements AutoCloseable {
         }
         TileMap tiles = TileMap.EMPTY.withChunks(denseChunks.build()).withEntries(sparseIds.getCount());
         dictionary = new RowDictionary(heap, interval, tiles, sparseIds);
-        newRowsByTile = new int[original.getTiles().getTileCount()][];
-        for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
-            if (findMovedTile((int) tile.getChunkIndex()) < 0) {
-                int[] newRows = new int[TileMap.TILE_ROWS];
-                Arrays.fill(newRows, -1);
-                tile.forEachId(row -> newRows[(char) row] = findNewRow((int) row));
-                newRowsByTile[(int) tile.getChunkIndex()] = newRows;
+        tables = new NativeBuffer(heap);
+        tableOffsets = new long[original.getTiles().getTileCount()];
+        Arrays.fill(tableOffsets, -1);
+        sourceParts = new BitSet[Math.ceilDiv(tiles.getTileCount(), RowSet.PART_TILES)];
+        Arrays.setAll(sourceParts, _ -> new BitSet());
+        long offset = 0;
+        for (IdSet part : rows) {
+            for (IdSet.Cursor tile = part.openCursor(); tile.next(); ) {
+                offset += appendTable(offset, tile);
             }
         }
     }
@@ -65,19 +77,62 @@ public final class Renumbering implements AutoCloseable {
     }
 
     /** Returns the new numbers of those of the old {@code rows} that were kept. */
-    public IdSet mapRows(IdSet rows) {
+    public RowSet mapRows(RowSet rows) {
+        return new RowSet(sourceParts.length, newPart -> {
+            IdSet newRows = IdSet.EMPTY;
+            BitSet oldParts = sourceParts[newPart];
+            for (int part = oldParts.nextSetBit(0); part >= 0; part = oldParts.nextSetBit(part + 1)) {
+                newRows = IdSets.unite(newRows, mapPart(rows.readPart(part), newPart));
+            }
+            return newRows;
+        });
+    }
+
+    @Override
+    public void close() {
+        dictionary.release();
+        tables.release();
+    }
+
+    /** Writes the table of a tile with the kept {@code rows} at {@code offset}, and returns its size. */
+    private int appendTable(long offset, IdSet.Cursor rows) {
+        int oldTile = (int) rows.getChunkIndex();
+        int newTile = findMovedTile(oldTile);
+        int byteCount = newTile >= 0 ? TileMap.TILE_ROWS / Byte.SIZE : TileMap.TILE_ROWS * Integer.BYTES;
+        tables.reserveBytes(offset, byteCount);
+        tableOffsets[oldTile] = offset;
+        long table = tables.getAddress() + offset;
+        if (newTile >= 0) {
+            long[] words = new long[IdSet.WORD_COUNT];
+            rows.setBits(words);
+            Memory.write(table, words);
+            sourceParts[newTile / RowSet.PART_TILES].set(oldTile / RowSet.PART_TILES);
+        } else {
+            Native.fill(table, byteCount, -1);
+            rows.forEachId(row -> {
+                int newRow = findNewRow((int) row);
+                Memory.putInt(table, (char) row, newRow);
+                sourceParts[newRow / PART_ROWS].set(oldTile / RowSet.PART_TILES);
+            });
+        }
+        return byteCount;
+    }
+
+    /** Returns those new numbers of {@code rows} that lie in {@code newPart}. */
+    private IdSet mapPart(IdSet rows, int newPart) {
         Map<Integer, IdSet.Cursor> movedTiles = new TreeMap<>();
         for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
-            int[] newRows = newRowsByTile[(int) tile.getChunkIndex()];
+            long table = findTable(tile);
             int newTile = findMovedTile((int) tile.getChunkIndex());
-            if (newTile >= 0) {
-                movedTiles.put(newTile, tile.copy());
-            } else if (newRows != null) {
+            if (table != 0 && newTile < 0) {
                 tile.forEachId(row -> {
-                    if (newRows[(char) row] >= 0) {
-                        sorter.addRow(newRows[(char) row]);
+                    int newRow = Memory.getInt(table, (char) row);
+                    if (newRow >= 0 && newRow / PART_ROWS == newPart) {
+                        sorter.addRow(newRow);
                     }
                 });
+            } else if (table != 0 && newTile / RowSet.PART_TILES == newPart) {
+                movedTiles.put(newTile, tile.copy());
             }
         }
         IdSet.Builder movedRows = new IdSet.Builder();
@@ -85,22 +140,26 @@ public final class Renumbering implements AutoCloseable {
         return IdSets.unite(movedRows.build(), sorter.takeRows());
     }
 
-    @Override
-    public void close() {
-        dictionary.release();
+    /** Returns the address of an old tile's table, or 0. */
+    private long findTable(IdSet.Cursor tile) {
+        long offset = tableOffsets[(int) tile.getChunkIndex()];
+        return offset < 0 ? 0 : tables.getAddress() + offset;
     }
 
     private void moveTile(IdSet.Cursor tile, int newTile, IdSet.Builder target) {
+        long keptRows = findTable(tile);
         if (tile.isArray()) {
             char[] values = new char[tile.getCardinality()];
             int count = 0;
             for (int index = 0; index < values.length; index++) {
-                values[count] = tile.getValue(index);
-                count += keptRows.containsRow((int) tile.getBaseId() + values[count]) ? 1 : 0;
+                char value = tile.getValue(index);
+                values[count] = value;
+                count += (Memory.getByte(keptRows + (value >>> 3)) >>> (value & 7)) & 1;
             }
             target.addChunk(newTile, values, count);
         } else {
-            long[] words = keptRows.getWords((int) tile.getChunkIndex()).clone();
+            long[] words = new long[IdSet.WORD_COUNT];
+            Memory.read(keptRows, words);
             for (int index = 0; index < words.length; index++) {
                 words[index] &= tile.getWord(index);
             }

@@ -132,20 +132,27 @@ public final class RowDictionary {
 
     /** Returns the rows of the IDs in {@code selected} that are not retired, including direct rows without a user. */
     public IdSet selectRows(IdInterval selected) {
+        return selectRowSet(selected).collectRows();
+    }
+
+    /** Like {@link #selectRows}, but lazy, and valid until this dictionary changes. */
+    public RowSet selectRowSet(IdInterval selected) {
         IdInterval ids = selected.intersect(interval);
         if (ids.isEmpty()) {
-            return IdSet.EMPTY;
+            return RowSet.EMPTY;
         }
         BitSet entries = listed.selectEntries(ids);
-        IdSet.Builder rows = new IdSet.Builder();
-        for (int tile = 0; tile < tiles.getTileCount(); tile++) {
-            BitSet values = selectValues(tile, ids, entries);
-            if (!values.isEmpty()) {
-                values.andNot(BitSet.valueOf(retiredRows.getWords(tile)));
-                rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));
+        return RowSet.ofTiles(tiles.getTileCount(), (fromTile, toTile) -> {
+            IdSet.Builder rows = new IdSet.Builder();
+            for (int tile = fromTile; tile < toTile; tile++) {
+                BitSet values = selectValues(tile, ids, entries);
+                if (!values.isEmpty()) {
+                    values.andNot(BitSet.valueOf(retiredRows.getWords(tile)));
+                    rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));
+                }
             }
-        }
-        return rows.build();
+            return rows.build();
+        });
     }
 
     /**
@@ -204,8 +211,9 @@ public final class RowDictionary {
     }
 
     /** Numbers those of {@code keptRows} that are not retired in a new dictionary, which holds no other ID. */
-    public Renumbering renumber(IdSet keptRows) {
-        return new Renumbering(heap, this, interval, IdSets.intersect(keptRows, selectRows(interval)));
+    public Renumbering renumber(RowSet keptRows) {
+        return new Renumbering(
+                heap, this, interval, keptRows.intersect(selectRowSet(interval)).cacheSinglePart());
     }
 
     /** Returns a mark of the current state for {@link #writeChanges}. */

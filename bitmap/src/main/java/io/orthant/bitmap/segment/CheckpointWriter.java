@@ -1,8 +1,8 @@
 package io.orthant.bitmap.segment;
 
-import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.Renumbering;
 import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.TagKey;
 import java.io.IOException;
@@ -46,7 +46,7 @@ public final class CheckpointWriter {
         }
     }
 
-    private void writeBase(RowDictionary newDictionary, UnaryOperator<IdSet> mapRows) throws IOException {
+    private void writeBase(RowDictionary newDictionary, UnaryOperator<RowSet> mapRows) throws IOException {
         for (TagKey key : checkpoint.listKeys()) {
             writer.writeRecord(key, TagRecord.ofRows(mapRows.apply(checkpoint.readRows(key))));
         }

@@ -2,6 +2,7 @@ package io.orthant.bitmap.segment;
 
 import io.orthant.bitmap.storage.TagKey;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -39,7 +40,11 @@ final class RecordMerger {
                     }
                 }
             }
-            handler.handleRecord(key, Objects.requireNonNull(merged));
+            try {
+                handler.handleRecord(key, Objects.requireNonNull(merged));
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
         }
     }
 }

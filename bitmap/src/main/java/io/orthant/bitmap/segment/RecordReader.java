@@ -1,12 +1,19 @@
 package io.orthant.bitmap.segment;
 
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Decodes consecutive records of one file. After {@link #readName}, the caller either reads or skips the record. */
 final class RecordReader {
+    /** The parts that end within this many bytes of a record stay on the heap. */
+    private static final int MAX_CACHED_BYTES = 1 << 20;
+
     private final VerifiedInput input;
     private byte[] name;
     private int nameLength;
@@ -41,15 +48,42 @@ final class RecordReader {
 
     TagRecord readRecord() throws CorruptSegmentException {
         TagRecord.Kind kind = TagRecord.Kind.fromOrdinal(input.readUnsignedByte());
-        IdSet rows = kind == TagRecord.Kind.REPLACED ? IdSet.fromBytes(input.readByteString()) : IdSet.EMPTY;
+        RowSet rows = kind == TagRecord.Kind.REPLACED ? readRows() : RowSet.EMPTY;
         return new TagRecord(kind, new StoredTag(rows, readEdits()));
     }
 
     void skipRecord() throws CorruptSegmentException {
         if (TagRecord.Kind.fromOrdinal(input.readUnsignedByte()) == TagRecord.Kind.REPLACED) {
-            input.skipByteString();
+            for (int count = input.readLength(); count > 0; count--) {
+                input.skipByteString();
+            }
         }
         input.skipByteString();
+    }
+
+    /** Verifies all parts. The result reads those of a large tag again, and throws {@link UncheckedIOException} on damage. */
+    private RowSet readRows() throws CorruptSegmentException {
+        int partCount = input.readLength();
+        List<IdSet> cachedParts = new ArrayList<>(partCount);
+        long[] offsets = new long[partCount + 1];
+        offsets[0] = input.getOffset();
+        for (int index = 0; index < partCount; index++) {
+            byte[] part = input.readByteString();
+            offsets[index + 1] = input.getOffset();
+            if (offsets[index + 1] - offsets[0] <= MAX_CACHED_BYTES) {
+                cachedParts.add(IdSet.fromBytes(part));
+            }
+        }
+        return new RowSet(partCount, index -> {
+            try {
+                return index < cachedParts.size()
+                        ? cachedParts.get(index)
+                        : IdSet.fromBytes(input.openSlice(offsets[index], offsets[index + 1])
+                                .readByteString());
+            } catch (CorruptSegmentException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** The inverse of {@link SegmentWriter#encodeEdit}. */

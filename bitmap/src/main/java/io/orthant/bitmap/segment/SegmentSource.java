@@ -3,12 +3,14 @@ package io.orthant.bitmap.segment;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagSource;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -62,10 +64,17 @@ public final class SegmentSource implements TagSource {
                 merged = earlier == null ? merged : earlier.mergeWith(merged);
             }
         } catch (CorruptSegmentException e) {
-            damageListener.accept(e);
-            throw new UnreadableTagException("cannot load tag '" + key + "': " + e.getMessage(), e);
+            throw reportDamage(key, e);
         }
-        return merged.content();
+        RowSet rows = merged.content().rows();
+        RowSet reportingRows = new RowSet(rows.getPartCount(), index -> {
+            try {
+                return rows.readPart(index);
+            } catch (UncheckedIOException e) {
+                throw e.getCause() instanceof CorruptSegmentException damage ? reportDamage(key, damage) : e;
+            }
+        });
+        return new StoredTag(reportingRows, merged.content().edits());
     }
 
     @Override
@@ -76,6 +85,11 @@ public final class SegmentSource implements TagSource {
     @Override
     public void release() {
         files.forEach(SegmentFile::release);
+    }
+
+    private UnreadableTagException reportDamage(TagKey key, CorruptSegmentException damage) {
+        damageListener.accept(damage);
+        return new UnreadableTagException("cannot load tag '" + key + "': " + damage.getMessage(), damage);
     }
 
     private RowDictionary loadDictionary(NativeHeap heap, IdInterval interval) throws IOException {

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.segment;
 
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.storage.TagKey;
 import java.io.DataOutputStream;
@@ -44,7 +45,10 @@ final class SegmentWriter {
         output.writeByteString(Arrays.copyOfRange(name, prefixLength, name.length));
         output.write(tagRecord.kind().ordinal());
         if (tagRecord.kind() == TagRecord.Kind.REPLACED) {
-            output.writeByteString(tagRecord.content().rows().toBytes());
+            output.writeVarint(tagRecord.content().rows().getPartCount());
+            for (IdSet part : tagRecord.content().rows()) {
+                output.writeByteString(part.toBytes());
+            }
         }
         writeEdits(tagRecord.content().edits());
     }

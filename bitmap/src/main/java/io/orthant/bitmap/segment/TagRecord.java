@@ -1,6 +1,6 @@
 package io.orthant.bitmap.segment;
 
-import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.StoredTag;
 import java.util.Arrays;
 
@@ -23,14 +23,14 @@ record TagRecord(Kind kind, StoredTag content) {
     }
 
     static final int[] NO_EDITS = {};
-    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(IdSet.EMPTY, NO_EDITS));
+    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, NO_EDITS));
 
-    static TagRecord ofRows(IdSet rows) {
+    static TagRecord ofRows(RowSet rows) {
         return new TagRecord(Kind.REPLACED, new StoredTag(rows, NO_EDITS));
     }
 
     static TagRecord ofEdits(int[] edits) {
-        return new TagRecord(Kind.EDITED, new StoredTag(IdSet.EMPTY, edits));
+        return new TagRecord(Kind.EDITED, new StoredTag(RowSet.EMPTY, edits));
     }
 
     /** Returns the effect of this record followed by {@code later}. No other code interprets the order of files. */

@@ -25,6 +25,15 @@ final class VerifiedInput extends InputStream {
         buffer = new byte[Math.clamp(pagesEnd - (offset & -PAGE_BYTES), 0, BUFFER_BYTES)];
     }
 
+    long getOffset() {
+        return bufferOffset + position;
+    }
+
+    /** Returns an independent input on the same file. */
+    VerifiedInput openSlice(long fromOffset, long toOffset) {
+        return new VerifiedInput(file, fromOffset, toOffset);
+    }
+
     boolean hasRemaining() {
         return bufferOffset + position < endOffset;
     }

@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -33,12 +34,17 @@ final class BlockCodec {
     }
 
     /** Returns the handle of a new block. */
-    static long encode(NativeHeap heap, IdSet rows) {
-        if (rows.isEmpty()) {
+    static long encode(NativeHeap heap, RowSet source) {
+        RowSet rows = source.cacheSinglePart();
+        int count = 0;
+        int tileCount = 0;
+        for (IdSet part : rows) {
+            count += (int) part.getCardinality();
+            tileCount = Math.max(tileCount, countTiles(part.openCursor()));
+        }
+        if (count == 0) {
             return Blocks.EMPTY;
         }
-        int count = Math.toIntExact(rows.getCardinality());
-        int tileCount = countTiles(rows.openCursor());
         int[] bounds = RunFinder.findRuns(rows, Math.min(count / MIN_MEAN_RUN_LENGTH, tileCount * MAX_RUNS_PER_TILE));
         if (bounds != null) {
             int runCount = bounds.length / 2;
@@ -47,40 +53,66 @@ final class BlockCodec {
             return handle;
         }
         int encoding = chooseEncoding(count, tileCount);
-        long handle = Blocks.allocate(heap, encoding, tileCount, encoding == BITSET ? tileCount : count, 0);
-        switch (encoding) {
-            case BITSET -> {
-                Native.fill(Blocks.getAddress(handle), Blocks.getByteCount(handle), 0);
-                writeBits(handle, rows.openCursor(), true);
+        long handle = encoding == BITSET
+                ? allocateBitset(heap, tileCount)
+                : Blocks.allocate(heap, encoding, tileCount, count, 0);
+        try {
+            switch (encoding) {
+                case BITSET -> rows.forEach(part -> writeBits(handle, part.openCursor(), true));
+                case LIST -> writeList(handle, rows);
+                default -> {
+                    int[] index = {0};
+                    rows.forEach(part -> part.forEach(row -> Blocks.putInt(handle, index[0]++, (int) row)));
+                }
             }
-            case LIST -> writeList(handle, rows.openCursor());
-            default -> {
-                int[] index = {0};
-                rows.forEach(row -> Blocks.putInt(handle, index[0]++, (int) row));
-            }
+        } catch (RuntimeException e) {
+            // A part may come from a damaged file.
+            Blocks.release(heap, handle);
+            throw e;
         }
         return handle;
     }
 
-    static IdSet decode(long handle) {
-        IdSet.Builder rows = new IdSet.Builder((int) Blocks.getByteCount(handle) + 64);
+    /** Returns the handle of a new bitset without rows. */
+    static long allocateBitset(NativeHeap heap, int tileCount) {
+        long handle = Blocks.allocate(heap, BITSET, tileCount, tileCount, 0);
+        Native.fill(Blocks.getAddress(handle), Blocks.getByteCount(handle), 0);
+        return handle;
+    }
+
+    /** The result is valid until the block is edited or freed. */
+    static RowSet decode(long handle) {
+        return RowSet.ofTiles(Blocks.getTileCount(handle), (fromTile, toTile) -> readTiles(handle, fromTile, toTile));
+    }
+
+    private static IdSet readTiles(long handle, int fromTile, int toTile) {
+        long meanBytes = Blocks.getByteCount(handle) * (toTile - fromTile) / Blocks.getTileCount(handle);
+        IdSet.Builder rows = new IdSet.Builder((int) meanBytes + 8 * (toTile - fromTile));
         switch (Blocks.getEncoding(handle)) {
             case BITSET -> {
                 long[] words = new long[IdSet.WORD_COUNT];
-                for (int tile = 0; tile < Blocks.getTileCount(handle); tile++) {
+                for (int tile = fromTile; tile < toTile; tile++) {
                     Memory.read(Blocks.getElementAddress(handle, tile), words);
                     rows.addChunk(tile, words);
                 }
             }
-            case LIST -> readList(handle, rows);
-            case RUNS -> readRuns(handle, rows);
+            case LIST -> readList(handle, fromTile, toTile, rows);
+            case RUNS -> readRuns(handle, fromTile, toTile, rows);
             default -> {
-                for (int index = 0; index < Blocks.getCount(handle); index++) {
+                for (int index = findElement(handle, fromTile), end = findElement(handle, toTile);
+                        index < end;
+                        index++) {
                     rows.add(Blocks.getInt(handle, index));
                 }
             }
         }
         return rows.build();
+    }
+
+    /** Returns the index of the first row or run that does not end before {@code tile}. */
+    private static int findElement(long handle, int tile) {
+        int position = Blocks.findRow(handle, tile << TILE_BITS);
+        return Math.max(position, ~position);
     }
 
     /** Returns the number of tiles up to the last row. */
@@ -113,28 +145,31 @@ final class BlockCodec {
         Memory.putLong(address, isSet ? Memory.getLong(address) | bits : Memory.getLong(address) & ~bits);
     }
 
-    private static void writeList(long handle, IdSet.Cursor rows) {
+    private static void writeList(long handle, RowSet parts) {
         int count = 0;
         int tile = 0;
-        while (rows.next()) {
-            while (tile <= rows.getChunkIndex()) {
-                Blocks.putInt(handle, tile++, count);
+        for (IdSet part : parts) {
+            for (IdSet.Cursor rows = part.openCursor(); rows.next(); ) {
+                while (tile <= rows.getChunkIndex()) {
+                    Blocks.putInt(handle, tile++, count);
+                }
+                long target = Blocks.getElementAddress(handle, count);
+                if (rows.isArray()) {
+                    Native.write(
+                            target, rows.getBytes(), rows.getPayloadOffset(), rows.getCardinality() * Character.BYTES);
+                } else {
+                    char[] values = new char[rows.getCardinality()];
+                    Memory.write(target, values, 0, rows.copyValues(values));
+                }
+                count += rows.getCardinality();
             }
-            long target = Blocks.getElementAddress(handle, count);
-            if (rows.isArray()) {
-                Native.write(target, rows.getBytes(), rows.getPayloadOffset(), rows.getCardinality() * Character.BYTES);
-            } else {
-                char[] values = new char[rows.getCardinality()];
-                Memory.write(target, values, 0, rows.copyValues(values));
-            }
-            count += rows.getCardinality();
         }
         Blocks.putInt(handle, tile, count);
     }
 
-    private static void readList(long handle, IdSet.Builder rows) {
+    private static void readList(long handle, int fromTile, int toTile, IdSet.Builder rows) {
         byte[] payload = new byte[0];
-        for (int tile = 0; tile < Blocks.getTileCount(handle); tile++) {
+        for (int tile = fromTile; tile < toTile; tile++) {
             int start = Blocks.getInt(handle, tile);
             int count = Blocks.getInt(handle, tile + 1) - start;
             if (count > IdSet.MAX_ARRAY_CARDINALITY) {
@@ -150,11 +185,15 @@ final class BlockCodec {
         }
     }
 
-    private static void readRuns(long handle, IdSet.Builder rows) {
+    private static void readRuns(long handle, int fromTile, int toTile, IdSet.Builder rows) {
         BitSet values = new BitSet(TILE_ROWS);
-        for (int run = 0, runCount = Blocks.getCount(handle); run < runCount; run++) {
-            long last = Blocks.getInt(handle, 2 * run + 1);
-            for (long row = Blocks.getInt(handle, 2 * run); row <= last; ) {
+        int runCount = Blocks.getCount(handle);
+        int endRow = toTile << TILE_BITS;
+        for (int run = findElement(handle, fromTile);
+                run < runCount && Blocks.getInt(handle, 2 * run) < endRow;
+                run++) {
+            long last = Math.min(endRow - 1, Blocks.getInt(handle, 2 * run + 1));
+            for (long row = Math.max(fromTile << TILE_BITS, Blocks.getInt(handle, 2 * run)); row <= last; ) {
                 long tile = row >>> TILE_BITS;
                 long tileLast = row | (TILE_ROWS - 1);
                 values.set((char) row, (char) Math.min(last, tileLast) + 1);

@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,17 +51,16 @@ public final class Checkpoint {
                 : null;
     }
 
-    /** Returns the rows that a renumbering must keep: the known users, and the members of staged copies. */
-    public IdSet readUsedRows() {
-        IdSet rows = listKeys().stream()
-                .filter(TagKey::isInternal)
-                .map(this::readRows)
-                .reduce(IdSet.EMPTY, IdSets::unite);
-        return version.getContent().createRowFilter().apply(rows);
+    /** Returns the rows that a renumbering must keep: the known users and the members of staged copies, unless hidden. */
+    public RowSet readUsedRows() {
+        List<TagKey> keys = listKeys().stream().filter(TagKey::isInternal).toList();
+        return new RowSet(
+                Math.ceilDiv(version.getTileCount(), RowSet.PART_TILES),
+                index -> keys.stream().map(key -> readRows(key).readPart(index)).reduce(IdSet.EMPTY, IdSets::unite));
     }
 
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
-    public IdSet readRows(TagKey key) {
+    public RowSet readRows(TagKey key) {
         return version.getContent().readRows(key);
     }
 }

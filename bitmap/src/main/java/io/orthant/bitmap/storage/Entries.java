@@ -1,9 +1,9 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.rows.RowSet;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
@@ -95,11 +95,11 @@ final class Entries {
         return index;
     }
 
-    /** Returns the members of a resident tag. */
-    static IdSet readRows(long entry) {
-        IdSet rows = BlockCodec.decode(getHandle(entry));
+    /** Returns the members of a resident tag, which are valid until it changes. */
+    static RowSet readRows(long entry) {
+        RowSet rows = BlockCodec.decode(getHandle(entry));
         long[] tail = new long[getTailCount(entry)];
         Arrays.setAll(tail, index -> getTailRow(entry, index));
-        return tail.length == 0 ? rows : IdSets.unite(rows, IdSet.of(tail));
+        return tail.length == 0 ? rows : rows.unite(RowSet.of(IdSet.of(tail)));
     }
 }

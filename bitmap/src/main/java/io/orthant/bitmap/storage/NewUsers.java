@@ -1,8 +1,10 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the rows that a batch adds to any tag, so that the known users change once per batch instead of per tag. */
@@ -15,6 +17,11 @@ final class NewUsers {
     /** By tile, the rows that may be new. Empty until there is one. */
     private long[] @Nullable [] candidates = new long[0][];
 
+    /** New rows that were looked up one by one. They may repeat. */
+    private LongStream.Builder newRows = LongStream.builder();
+
+    private boolean hasNewRows;
+
     NewUsers(RangeContent content) {
         this.content = content;
     }
@@ -24,7 +31,9 @@ final class NewUsers {
         while (rows.next()) {
             int tile = (int) rows.getChunkIndex();
             long[] words = tile < candidates.length ? candidates[tile] : null;
-            if (words == null && !areKnown(knownUsers, rows)) {
+            if (words == null && rows.getCardinality() <= MAX_LOOKUP_COUNT) {
+                lookUpRows(knownUsers, rows);
+            } else if (words == null && !isWholeTileKnown(knownUsers, tile)) {
                 if (tile >= candidates.length) {
                     candidates = Arrays.copyOf(candidates, 2 * tile + 1);
                 }
@@ -37,38 +46,43 @@ final class NewUsers {
         }
     }
 
-    /** Returns and forgets the collected rows, without most of those that are known. */
+    /** Returns and forgets the collected rows that are not known. */
     IdSet takeRows() {
-        if (candidates.length == 0) {
+        if (candidates.length == 0 && !hasNewRows) {
             return IdSet.EMPTY;
         }
-        long knownUsers = content.directory.getHandle(TagKey.KNOWN_USERS);
-        IdSet.Builder rows = new IdSet.Builder();
+        IdSet.Builder tiles = new IdSet.Builder();
         for (int tile = 0; tile < candidates.length; tile++) {
             long[] words = candidates[tile];
             if (words != null) {
-                int base = tile << Blocks.TILE_BITS;
-                BitSet.valueOf(words).stream()
-                        .filter(value -> !Blocks.containsRow(knownUsers, base + value))
-                        .forEach(value -> rows.add((long) base + value));
+                tiles.addChunk(tile, words);
             }
         }
+        IdSet rows = IdSets.unite(
+                RowSet.of(tiles.build())
+                        .subtract(content.readRows(TagKey.KNOWN_USERS))
+                        .collectRows(),
+                IdSet.of(newRows.build().toArray()));
         candidates = new long[0][];
-        return rows.build();
+        newRows = LongStream.builder();
+        hasNewRows = false;
+        return rows;
     }
 
-    /** May return false for known rows. */
-    private static boolean areKnown(long knownUsers, IdSet.Cursor rows) {
-        int base = (int) rows.getBaseId();
-        if (rows.getCardinality() > MAX_LOOKUP_COUNT) {
-            int run = Blocks.getEncoding(knownUsers) == Blocks.RUNS ? Blocks.findRow(knownUsers, base) : -1;
-            return run >= 0 && Blocks.getInt(knownUsers, 2 * run + 1) >= base + (Blocks.TILE_ROWS - 1);
-        }
+    private void lookUpRows(long knownUsers, IdSet.Cursor rows) {
         for (int index = 0; index < rows.getCardinality(); index++) {
-            if (!Blocks.containsRow(knownUsers, base + rows.getValue(index))) {
-                return false;
+            int row = (int) rows.getBaseId() + rows.getValue(index);
+            if (!Blocks.containsRow(knownUsers, row)) {
+                newRows.add(row);
+                hasNewRows = true;
             }
         }
-        return true;
+    }
+
+    /** May return false for a known tile. */
+    private static boolean isWholeTileKnown(long knownUsers, int tile) {
+        int base = tile << Blocks.TILE_BITS;
+        int run = Blocks.getEncoding(knownUsers) == Blocks.RUNS ? Blocks.findRow(knownUsers, base) : -1;
+        return run >= 0 && Blocks.getInt(knownUsers, 2 * run + 1) >= base + (Blocks.TILE_ROWS - 1);
     }
 }

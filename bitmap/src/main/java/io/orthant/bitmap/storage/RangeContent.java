@@ -2,10 +2,9 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
-import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -149,10 +148,10 @@ final class RangeContent {
     }
 
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
-    IdSet readRows(TagKey key) {
+    RowSet readRows(TagKey key) {
         long handle = directory.getHandle(key);
         if (handle != Blocks.COLD) {
-            return handle == Blocks.ABSENT ? IdSet.EMPTY : Entries.readRows(directory.findEntry(key));
+            return handle == Blocks.ABSENT ? RowSet.EMPTY : Entries.readRows(directory.findEntry(key));
         }
         StoredTag saved = Objects.requireNonNull(source).readTag(key);
         int[] unsavedEdits = log.readEdits(Entries.getEditPosition(directory.findEntry(key)));
@@ -162,11 +161,11 @@ final class RangeContent {
     }
 
     /** Returns a function that removes the rows of deleted users and of the other half of a split. */
-    UnaryOperator<IdSet> createRowFilter() {
+    UnaryOperator<RowSet> createRowFilter() {
         if (!dictionary.hasRetiredRows()) {
             return UnaryOperator.identity();
         }
-        IdSet visibleRows = dictionary.selectRows(interval);
-        return rows -> IdSets.intersect(rows, visibleRows);
+        RowSet visibleRows = dictionary.selectRowSet(interval).cacheSinglePart();
+        return rows -> rows.intersect(visibleRows);
     }
 }

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowDictionary;
 import java.util.ArrayList;
@@ -224,7 +225,17 @@ public final class RangeStore implements AutoCloseable {
     }
 
     private void replaceTag(TagKey key, Selector selector) {
-        applyChange(0, target -> new TagWriter(target).replaceTag(key, selector.selectRows(new RangeVersion(target))));
+        applyChange(0, target -> {
+            long selected = BlockCodec.allocateBitset(target.heap, target.dictionary.getRowCount() / Blocks.TILE_ROWS);
+            try {
+                selector.selectRows(
+                        new RangeVersion(target),
+                        (words, tile) -> Memory.write(Blocks.getElementAddress(selected, tile), words));
+                new TagWriter(target).replaceTag(key, BlockCodec.decode(selected));
+            } finally {
+                Blocks.release(target.heap, selected);
+            }
+        });
     }
 
     private void restrictInterval(IdInterval interval) {
@@ -235,7 +246,7 @@ public final class RangeStore implements AutoCloseable {
         return version.getContent()
                 .createRowFilter()
                 .apply(content.readRows(key))
-                .getCardinality();
+                .countRows();
     }
 
     /** Applies a logical change, which must be stated in IDs so that it can be repeated on other row numbers. */

@@ -5,6 +5,7 @@ import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -136,12 +137,15 @@ public final class RangeVersion {
 
     /** Returns a hash of the tags, the staged copies and the known users that does not depend on row numbers. Reads all. */
     public long computeDigest() {
-        UnaryOperator<IdSet> rowFilter = getContent().createRowFilter();
+        UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
         long sum = 0;
         for (TagKey key : content.keys.toArray()) {
-            IdSet rows = rowFilter.apply(content.readRows(key));
-            if (key.equals(TagKey.KNOWN_USERS) ? !rows.isEmpty() : content.hasTag(key)) {
-                long digest = content.dictionary.digestRows(rows);
+            RowSet rows = rowFilter.apply(content.readRows(key));
+            if (key.equals(TagKey.KNOWN_USERS) ? rows.countRows(0) > 0 : content.hasTag(key)) {
+                long digest = 0;
+                for (IdSet part : rows) {
+                    digest += content.dictionary.digestRows(part);
+                }
                 for (byte next : key.getName()) {
                     digest = Long.rotateLeft((digest ^ next) * 0x9E3779B97F4A7C15L, 29) + 1;
                 }

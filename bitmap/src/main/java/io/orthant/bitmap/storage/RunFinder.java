@@ -1,6 +1,7 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,23 +13,32 @@ final class RunFinder {
     private RunFinder() {}
 
     /** Returns the first and last row of each run, or null as soon as there are more than {@code maxRunCount}. */
-    static int @Nullable [] findRuns(IdSet rows, int maxRunCount) {
+    static int @Nullable [] findRuns(RowSet rows, int maxRunCount) {
         RunFinder finder = new RunFinder();
+        for (IdSet part : rows) {
+            if (!finder.tryAddRows(part, maxRunCount)) {
+                return null;
+            }
+        }
+        return Arrays.copyOf(finder.bounds, finder.boundCount);
+    }
+
+    private boolean tryAddRows(IdSet rows, int maxRunCount) {
         for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
             int base = (int) tile.getBaseId();
             int count = tile.isArray() ? tile.getCardinality() : IdSet.WORD_COUNT;
             for (int index = 0; index < count; index++) {
                 if (tile.isArray()) {
-                    finder.addRun(base + tile.getValue(index), 1);
+                    addRun(base + tile.getValue(index), 1);
                 } else {
-                    finder.addWord(base + index * Long.SIZE, tile.getWord(index));
+                    addWord(base + index * Long.SIZE, tile.getWord(index));
                 }
-                if (finder.boundCount > 2 * maxRunCount) {
-                    return null;
+                if (boundCount > 2 * maxRunCount) {
+                    return false;
                 }
             }
         }
-        return Arrays.copyOf(finder.bounds, finder.boundCount);
+        return true;
     }
 
     private void addWord(int base, long word) {

@@ -1,8 +1,9 @@
 package io.orthant.bitmap.storage;
 
-import io.orthant.bitmap.ids.IdSet;
+import java.util.function.ObjIntConsumer;
 
 /** Computes a subset of the known users. Compiled expressions implement it, so that storage does not depend on them. */
 public interface Selector {
-    IdSet selectRows(RangeVersion version);
+    /** Passes the words and the index of each tile to {@code consumer}. It may omit empty tiles. */
+    void selectRows(RangeVersion version, ObjIntConsumer<long[]> consumer);
 }

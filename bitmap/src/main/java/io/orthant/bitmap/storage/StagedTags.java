@@ -1,9 +1,8 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.expression.TagSet;
-import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -28,19 +27,23 @@ final class StagedTags {
     void stageAdditions(
             UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
         for (UpdateBatch.Cursor update = content.dictionary.toRows(batch).openCursor(); update.next(); ) {
-            IdSet rows = IdSets.collect(update.getIds());
+            RowSet rows = RowSet.of(update.getIds());
             for (String mask : listMasks.apply(update.getTag())) {
-                rows = IdSets.subtract(rows, content.readRows(TagKey.of(mask).toStagedKey()));
+                rows = rows.subtract(content.readRows(TagKey.of(mask).toStagedKey()));
             }
-            writer.editTag(TagKey.of(getCopyName.apply(update.getTag())).toStagedKey(), rows::openCursor, true);
+            writer.editTag(
+                    TagKey.of(getCopyName.apply(update.getTag())).toStagedKey(), rows.collectRows()::openCursor, true);
         }
     }
 
     void switchTags(TagSwitch tagSwitch) {
-        IdSet newUsers = content.readRows(TagKey.of(tagSwitch.newUsersTag()).toStagedKey());
-        if (!newUsers.isEmpty()) {
-            writer.editTag(TagKey.KNOWN_USERS, content.createRowFilter().apply(newUsers)::openCursor, true);
-            content.dictionary.setUserCount(content.readRows(TagKey.KNOWN_USERS).getCardinality());
+        RowSet newUsers = content.readRows(TagKey.of(tagSwitch.newUsersTag()).toStagedKey());
+        if (newUsers.countRows(0) > 0) {
+            writer.replaceTag(
+                    TagKey.KNOWN_USERS,
+                    content.readRows(TagKey.KNOWN_USERS)
+                            .unite(content.createRowFilter().apply(newUsers)));
+            content.dictionary.setUserCount(content.readRows(TagKey.KNOWN_USERS).countRows());
         }
         for (TagKey key : content.listKeys(tagSwitch.targets(), UnaryOperator.identity())) {
             if (!content.hasTag(key.toStagedKey())) {

@@ -1,7 +1,7 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 
 /**
@@ -9,7 +9,7 @@ import java.util.Arrays;
  *
  * @param edits oldest first; {@code row} adds a row and {@code ~row} removes it
  */
-public record StoredTag(IdSet rows, int[] edits) {
+public record StoredTag(RowSet rows, int[] edits) {
     /** Returns the last edit of each row, sorted by row. */
     static int[] normalizeEdits(int[] edits) {
         long[] order = new long[edits.length];
@@ -26,7 +26,7 @@ public record StoredTag(IdSet rows, int[] edits) {
     }
 
     /** Returns the members after the edits. */
-    public IdSet computeMembers() {
+    public RowSet computeMembers() {
         if (edits.length == 0) {
             return rows;
         }
@@ -35,6 +35,6 @@ public record StoredTag(IdSet rows, int[] edits) {
         for (int edit : normalizeEdits(edits)) {
             (edit < 0 ? removed : added).add(Math.max(edit, ~edit));
         }
-        return IdSets.unite(IdSets.subtract(rows, removed.build()), added.build());
+        return rows.subtract(RowSet.of(removed.build())).unite(RowSet.of(added.build()));
     }
 }

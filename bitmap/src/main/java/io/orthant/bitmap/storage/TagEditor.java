@@ -6,9 +6,9 @@ import static io.orthant.bitmap.storage.Blocks.RUNS;
 import static io.orthant.bitmap.storage.Blocks.TILE_BITS;
 
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -32,12 +32,15 @@ final class TagEditor {
         Entries.setTailCount(entry, 0);
     }
 
-    void replaceRows(long entry, IdSet rows) {
-        if (rows.getCardinality() > Entries.TAIL_CAPACITY) {
+    /** {@code source} may read the block that it replaces. */
+    void replaceRows(long entry, RowSet source) {
+        RowSet rows = source.cacheSinglePart();
+        if (rows.countRows(Entries.TAIL_CAPACITY) > Entries.TAIL_CAPACITY) {
             replaceBlock(entry, BlockCodec.encode(heap, rows));
         } else {
+            IdSet tail = rows.collectRows();
             replaceBlock(entry, Blocks.EMPTY);
-            rows.forEach(row -> addToTail(entry, (int) row));
+            tail.forEach(row -> addToTail(entry, (int) row));
         }
     }
 
@@ -47,7 +50,7 @@ final class TagEditor {
                 && prepareBitset(entry, isAdd ? tileCount : 0, rowCount)) {
             BlockCodec.writeBits(Entries.getHandle(entry), rows.get(), isAdd);
         } else if (rowCount > MAX_SINGLE_EDIT_COUNT) {
-            encodeAgain(entry, IdSets.collect(rows.get()), isAdd);
+            encodeAgain(entry, rows.get(), isAdd);
         } else {
             for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
                 for (int index = 0; index < tile.getCardinality(); index++) {
@@ -63,7 +66,7 @@ final class TagEditor {
             if (prepareBitset(entry, isAdd ? (row >>> TILE_BITS) + 1 : 0, 1)) {
                 BlockCodec.writeBits(Entries.getHandle(entry), IdSet.of(row).openCursor(), isAdd);
             } else {
-                encodeAgain(entry, IdSet.of(row), isAdd);
+                encodeAgain(entry, IdSet.of(row).openCursor(), isAdd);
             }
         } else if (encoding == RUNS) {
             editRuns(entry, row, isAdd);
@@ -74,9 +77,9 @@ final class TagEditor {
         }
     }
 
-    private void encodeAgain(long entry, IdSet rows, boolean isAdd) {
-        IdSet members = Entries.readRows(entry);
-        replaceRows(entry, isAdd ? IdSets.unite(members, rows) : IdSets.subtract(members, rows));
+    private void encodeAgain(long entry, IdSet.Cursor rows, boolean isAdd) {
+        RowSet members = Entries.readRows(entry);
+        replaceRows(entry, isAdd ? members.unite(RowSet.of(rows)) : members.subtract(RowSet.of(rows)));
     }
 
     /** Makes a bitset writable and at least {@code tileCount} tiles long, unless it would become too sparse. */
@@ -123,7 +126,7 @@ final class TagEditor {
         int encoding = Blocks.getEncoding(handle);
         int tileCount = Math.max(Blocks.getTileCount(handle), (rows[Entries.TAIL_CAPACITY] >>> TILE_BITS) + 1);
         if (encoding != BlockCodec.chooseEncoding((long) Blocks.getCount(handle) + rows.length, tileCount)) {
-            encodeAgain(entry, IdSet.of(addedRow), true);
+            encodeAgain(entry, IdSet.of(addedRow).openCursor(), true);
         } else {
             insertRows(entry, rows, tileCount);
             Entries.setTailCount(entry, 0);
@@ -181,7 +184,7 @@ final class TagEditor {
         }
         if (!hasCapacity(handle, Blocks.getCount(handle) + 1)) {
             // Scattered edits may have made another encoding better.
-            encodeAgain(entry, IdSet.of(row), isAdd);
+            encodeAgain(entry, IdSet.of(row).openCursor(), isAdd);
         } else if (isAdd) {
             addToRuns(entry, ~run, row);
         } else {

@@ -3,6 +3,7 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.rows.RowSet;
 import java.util.function.Supplier;
 
 /** Changes the tags of unshared content, and records each change for the next checkpoint. */
@@ -55,7 +56,7 @@ final class TagWriter {
         }
     }
 
-    void replaceTag(TagKey key, IdSet rows) {
+    void replaceTag(TagKey key, RowSet rows) {
         long entry = provideTag(key);
         editor.replaceRows(entry, rows);
         markRewritten(entry);
@@ -77,7 +78,7 @@ final class TagWriter {
     void applyUpdate(TagKey key, UpdateBatch.Kind kind, Supplier<IdSet.Cursor> rows) {
         switch (kind) {
             case ADD, REMOVE -> editTag(key, rows, kind == UpdateBatch.Kind.ADD);
-            case CLEAR -> replaceTag(key, IdSet.EMPTY);
+            case CLEAR -> replaceTag(key, RowSet.EMPTY);
             case DROP -> dropTag(key);
             case DELETE_USERS, ADD_KNOWN_USERS -> {}
         }
@@ -87,12 +88,14 @@ final class TagWriter {
     void restrictInterval(IdInterval interval) {
         content.interval = interval;
         content.dictionary.restrict(interval);
-        IdSet knownRows = content.readRows(TagKey.KNOWN_USERS);
-        IdSet visibleRows = content.createRowFilter().apply(knownRows);
-        content.dictionary.setUserCount(visibleRows.getCardinality());
-        if (visibleRows.getCardinality() < knownRows.getCardinality()) {
+        RowSet knownRows = content.readRows(TagKey.KNOWN_USERS);
+        RowSet visibleRows = content.createRowFilter().apply(knownRows);
+        long knownCount = knownRows.countRows();
+        long visibleCount = visibleRows.countRows();
+        content.dictionary.setUserCount(visibleCount);
+        if (visibleCount < knownCount) {
             replaceTag(TagKey.KNOWN_USERS, visibleRows);
-            double share = (double) visibleRows.getCardinality() / (double) knownRows.getCardinality();
+            double share = (double) visibleCount / (double) knownCount;
             content.visibleShare *= share;
             content.unsavedPairCount = (long) (share * (double) content.unsavedPairCount);
             content.frozenPairCount = (long) (share * (double) content.frozenPairCount);

@@ -114,7 +114,7 @@ class RowDictionaryTest {
         dictionary.setUserCount(userCount);
         assertThat(dictionary.needsRenumbering()).isTrue();
 
-        try (Renumbering renumbering = dictionary.renumber(dictionary.selectRows(IdInterval.ALL))) {
+        try (Renumbering renumbering = dictionary.renumber(dictionary.selectRowSet(IdInterval.ALL))) {
             assertThat(renumbering.getDictionary().needsRenumbering()).isFalse();
             assertThat(renumbering.getDictionary().getRowCount()).isEqualTo(userCount);
             assertThat(renumbering.getDictionary().getByteCount())
@@ -132,7 +132,7 @@ class RowDictionaryTest {
         dictionary.setUserCount(rows.getCardinality());
         assertThat(dictionary.needsRenumbering()).isTrue();
 
-        try (Renumbering renumbering = dictionary.renumber(rows)) {
+        try (Renumbering renumbering = dictionary.renumber(RowSet.of(rows))) {
             RowDictionary renumbered = renumbering.getDictionary();
             mapIds(renumbered, Kind.ADD, dictionary.toIds(rows));
             assertThat(renumbered.getRowCount()).isEqualTo(IdSet.CHUNK_SIZE);
@@ -145,7 +145,7 @@ class RowDictionaryTest {
         IdSet rows = mapIds(dictionary, Kind.ADD, IdKind.STRING.toIds(IntStream.of(1, 2)));
         mapIds(dictionary, Kind.DELETE_USERS, IdKind.STRING.toIds(IntStream.of(1)));
 
-        try (Renumbering renumbering = dictionary.renumber(rows)) {
+        try (Renumbering renumbering = dictionary.renumber(RowSet.of(rows))) {
             assertThat(new String(saveChanges(renumbering.getDictionary(), 0), ISO_8859_1))
                     .contains("ser-2.")
                     .doesNotContain("ser-1.");
@@ -259,8 +259,10 @@ class RowDictionaryTest {
 
         private void renumberRows() {
             try (Renumbering renumbering =
-                    dictionary.renumber(Arrays.stream(tagRows).reduce(IdSet.EMPTY, IdSets::unite))) {
-                Arrays.setAll(tagRows, tag -> renumbering.mapRows(tagRows[tag]));
+                    dictionary.renumber(RowSet.of(Arrays.stream(tagRows).reduce(IdSet.EMPTY, IdSets::unite)))) {
+                Arrays.setAll(
+                        tagRows,
+                        tag -> renumbering.mapRows(RowSet.of(tagRows[tag])).collectRows());
                 dictionary.release();
                 dictionary = renumbering.getDictionary().fork();
             }
