@@ -29,14 +29,17 @@ final class BatchWriter {
     void applyBatch(UpdateBatch idBatch) {
         UpdateBatch batch = content.dictionary.toRows(idBatch);
         TagKey[] keys = new TagKey[PREFETCH_COUNT];
+        TagKey.BatchResolver resolver = new TagKey.BatchResolver(batch.getBytes(), keys.length);
         UpdateBatch.Cursor ahead = batch.openCursor();
         UpdateBatch.Cursor update = batch.openCursor();
         Supplier<IdSet.Cursor> rows = update::getIds;
         for (int count = keys.length; count == keys.length; ) {
             for (count = 0; count < keys.length && ahead.next(); count++) {
-                keys[count] = TagKey.of(batch.getBytes(), ahead.getTagOffset(), ahead.getTagLength());
+                resolver.addName(ahead.getTagOffset(), ahead.getTagLength());
             }
+            resolver.takeKeys(keys);
             prefetchSink += content.directory.prefetchEntries(keys, count);
+            prefetchSink += content.directory.prefetchBlockHeaders(keys, count);
             for (int index = 0; index < count && update.next(); index++) {
                 applyUpdate(keys[index], update.getKind(), rows);
             }

@@ -85,6 +85,15 @@ final class TagDirectory {
         return sum;
     }
 
+    /** Like {@link #prefetchEntries}, for the headers of the entries' blocks. */
+    int prefetchBlockHeaders(TagKey[] keys, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += Blocks.getCount(getHandle(keys[index]));
+        }
+        return sum;
+    }
+
     private void makeExclusive(int pageIndex) {
         if (pageIndex >= pages.length) {
             pages = Arrays.copyOf(pages, pageIndex + pageIndex / 4 + 1);

@@ -50,7 +50,10 @@ public final class TagKey implements Comparable<TagKey> {
     }
 
     public static TagKey of(byte[] bytes, int offset, int length) {
-        int hash = computeHash(bytes, offset, length);
+        return of(bytes, offset, length, computeHash(bytes, offset, length));
+    }
+
+    private static TagKey of(byte[] bytes, int offset, int length, int hash) {
         TagKey key = TABLE.findKey(bytes, offset, length, hash);
         return key != null ? key : TABLE.internKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
     }
@@ -124,6 +127,41 @@ public final class TagKey implements Comparable<TagKey> {
         return (int) (((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
+    /** Looks up several names in stages. One look-up is a chain of cache misses, and those of one stage overlap. */
+    static final class BatchResolver {
+        private final byte[] bytes;
+        private final int[] offsets;
+        private final int[] lengths;
+        private final int[] hashes;
+        private int count;
+
+        @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
+        private int prefetchSink;
+
+        /** @param bytes holds the names */
+        BatchResolver(byte[] bytes, int capacity) {
+            this.bytes = bytes;
+            offsets = new int[capacity];
+            lengths = new int[capacity];
+            hashes = new int[capacity];
+        }
+
+        void addName(int offset, int length) {
+            offsets[count] = offset;
+            lengths[count] = length;
+            hashes[count++] = computeHash(bytes, offset, length);
+        }
+
+        /** Writes the keys of the added names to the start of {@code keys}, and forgets the names. */
+        void takeKeys(TagKey[] keys) {
+            prefetchSink += TABLE.prefetchKeys(hashes, count);
+            for (int index = 0; index < count; index++) {
+                keys[index] = of(bytes, offsets[index], lengths[index], hashes[index]);
+            }
+            count = 0;
+        }
+    }
+
     private static final class Slot extends WeakReference<TagKey> {
         final byte[] name;
         final int hash;
@@ -163,6 +201,29 @@ public final class TagKey implements Comparable<TagKey> {
                 }
             }
             return null;
+        }
+
+        int prefetchKeys(int[] hashes, int count) {
+            @Nullable Slot[] table = buckets;
+            @Nullable Slot[] slots = new Slot[count];
+            int sum = 0;
+            for (int index = 0; index < count; index++) {
+                slots[index] = table[hashes[index] & (table.length - 1)];
+            }
+            for (Slot slot : slots) {
+                sum += slot == null ? 0 : slot.hash;
+            }
+            for (int index = 0; index < count; index++) {
+                Slot first = slots[index];
+                Slot slot = first == null || first.hash == hashes[index] ? first : first.next;
+                slots[index] = slot;
+                sum += slot == null ? 0 : slot.name.length;
+            }
+            for (Slot slot : slots) {
+                TagKey key = slot == null ? null : slot.get();
+                sum += key == null ? 0 : key.index;
+            }
+            return sum;
         }
 
         Stream<TagKey> streamRange(byte[] first, byte[] last) {
