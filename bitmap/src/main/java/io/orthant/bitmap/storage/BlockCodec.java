@@ -33,6 +33,11 @@ final class BlockCodec {
         return count >= (long) tileCount * MIN_BITSET_ROWS_PER_TILE ? BITSET : count > 2L * tileCount ? LIST : ROWS;
     }
 
+    /** Returns the most runs for which they are the best encoding of {@code count} rows. */
+    static int computeMaxRunCount(long count, int tileCount) {
+        return (int) Math.min(count / MIN_MEAN_RUN_LENGTH, (long) tileCount * MAX_RUNS_PER_TILE);
+    }
+
     /** Returns the handle of a new block. */
     static long encode(NativeHeap heap, RowSet source) {
         RowSet rows = source.cacheSinglePart();
@@ -45,7 +50,7 @@ final class BlockCodec {
         if (count == 0) {
             return Blocks.EMPTY;
         }
-        int[] bounds = RunFinder.findRuns(rows, Math.min(count / MIN_MEAN_RUN_LENGTH, tileCount * MAX_RUNS_PER_TILE));
+        int[] bounds = RunFinder.findRuns(rows, computeMaxRunCount(count, tileCount));
         if (bounds != null) {
             int runCount = bounds.length / 2;
             long handle = Blocks.allocate(heap, RUNS, tileCount, runCount, runCount / 8 + 8);
@@ -186,23 +191,40 @@ final class BlockCodec {
     }
 
     private static void readRuns(long handle, int fromTile, int toTile, IdSet.Builder rows) {
-        BitSet values = new BitSet(TILE_ROWS);
-        int runCount = Blocks.getCount(handle);
-        int endRow = toTile << TILE_BITS;
-        for (int run = findElement(handle, fromTile);
-                run < runCount && Blocks.getInt(handle, 2 * run) < endRow;
-                run++) {
-            long last = Math.min(endRow - 1, Blocks.getInt(handle, 2 * run + 1));
-            for (long row = Math.max(fromTile << TILE_BITS, Blocks.getInt(handle, 2 * run)); row <= last; ) {
-                long tile = row >>> TILE_BITS;
-                long tileLast = row | (TILE_ROWS - 1);
-                values.set((char) row, (char) Math.min(last, tileLast) + 1);
-                if (last >= tileLast || run + 1 == runCount || Blocks.getInt(handle, 2 * run + 2) > tileLast) {
-                    rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));
-                    values.clear();
+        for (int tile = fromTile; tile < toTile; tile++) {
+            int firstRun = findElement(handle, tile);
+            int endRun = firstRun;
+            int rowCount = 0;
+            for (; endRun < Blocks.getCount(handle) && getRunStart(handle, endRun, tile) < TILE_ROWS; endRun++) {
+                rowCount += getRunEnd(handle, endRun, tile) - getRunStart(handle, endRun, tile);
+            }
+            if (rowCount > IdSet.MAX_ARRAY_CARDINALITY) {
+                BitSet values = new BitSet(TILE_ROWS);
+                for (int run = firstRun; run < endRun; run++) {
+                    values.set(getRunStart(handle, run, tile), getRunEnd(handle, run, tile));
                 }
-                row = tileLast + 1;
+                rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));
+            } else {
+                char[] values = new char[rowCount];
+                for (int run = firstRun, index = 0; run < endRun; run++) {
+                    for (int value = getRunStart(handle, run, tile), end = getRunEnd(handle, run, tile);
+                            value < end;
+                            value++) {
+                        values[index++] = (char) value;
+                    }
+                }
+                rows.addChunk(tile, values, rowCount);
             }
         }
+    }
+
+    /** Returns the first row of a run relative to {@code tile}, or 0 if it starts earlier. */
+    private static int getRunStart(long handle, int run, int tile) {
+        return Math.max(0, Blocks.getInt(handle, 2 * run) - (tile << TILE_BITS));
+    }
+
+    /** Returns the exclusive end of a run relative to {@code tile}, or the tile's size if it ends later. */
+    private static int getRunEnd(long handle, int run, int tile) {
+        return Math.min(TILE_ROWS, Blocks.getInt(handle, 2 * run + 1) + 1 - (tile << TILE_BITS));
     }
 }

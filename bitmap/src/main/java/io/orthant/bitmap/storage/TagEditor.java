@@ -182,8 +182,10 @@ final class TagEditor {
         if ((run >= 0) == isAdd) {
             return;
         }
-        if (!hasCapacity(handle, Blocks.getCount(handle) + 1)) {
-            // Scattered edits may have made another encoding better.
+        int runCount = Blocks.getCount(handle) + 1;
+        if (!hasCapacity(handle, runCount)
+                && runCount > BlockCodec.computeMaxRunCount(Blocks.countRows(handle), Blocks.getTileCount(handle))) {
+            // Scattered edits have made another encoding better.
             encodeAgain(entry, IdSet.of(row).openCursor(), isAdd);
         } else if (isAdd) {
             addToRuns(entry, ~run, row);
