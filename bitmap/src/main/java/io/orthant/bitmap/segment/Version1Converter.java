@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -59,31 +60,37 @@ public final class Version1Converter implements AutoCloseable {
     }
 
     private void copyTags(RangeStore store) throws CorruptSegmentException {
-        UpdateBatch.Builder batch = new UpdateBatch.Builder();
         // The known users come first, so that rows are assigned in the order of the IDs.
-        IdSet knownUsers = readMembers(TagKey.KNOWN_USERS);
-        if (knownUsers != null) {
-            store.apply(batch.append(Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, knownUsers)
-                    .build());
-        }
+        copyTag(TagKey.KNOWN_USERS, store);
         Set<TagKey> keys = new TreeSet<>();
         files.forEach(file -> keys.addAll(file.getKeys()));
         for (TagKey key : keys) {
-            IdSet members = key.isInternal() ? null : readMembers(key);
-            if (members != null) {
-                // The store keeps no list of edits for a tag that was cleared.
-                String tag = key.toString();
-                store.apply(batch.append(Kind.CLEAR, tag)
-                        .append(Kind.ADD, tag, members)
-                        .build());
+            if (!key.isInternal()) {
+                copyTag(key, store);
             }
         }
     }
 
-    private @Nullable IdSet readMembers(TagKey key) throws CorruptSegmentException {
+    private void copyTag(TagKey key, RangeStore store) throws CorruptSegmentException {
+        NavigableSet<Long> firstIds = new TreeSet<>(List.of(interval.firstId()));
+        for (Version1File file : files) {
+            firstIds.addAll(file.listSliceStarts(key));
+        }
+        Kind kind = key.isInternal() ? Kind.ADD_KNOWN_USERS : Kind.ADD;
+        String tag = key.isInternal() ? UpdateBatch.NO_TAG : key.toString();
+        for (long firstId : firstIds) {
+            Long nextId = firstIds.higher(firstId);
+            IdSet members = readMembers(key, new IdInterval(firstId, nextId == null ? interval.lastId() : nextId - 1));
+            if (members != null) {
+                store.apply(new UpdateBatch.Builder().append(kind, tag, members).build());
+            }
+        }
+    }
+
+    private @Nullable IdSet readMembers(TagKey key, IdInterval slice) throws CorruptSegmentException {
         IdSet members = null;
         for (Version1File file : files) {
-            members = file.applyRecord(key, members);
+            members = file.applyRecord(key, slice, members);
         }
         return members;
     }

@@ -7,10 +7,12 @@ import io.orthant.bitmap.storage.TagKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,6 +35,8 @@ final class Version1File {
 
     /** An entry is its encoding above the end of its payload in 16-bit units. */
     private static final int ENTRY_END_BITS = 29;
+
+    private static final int SLICE_BYTES = 1 << 20;
 
     // The encodings of entries. The remaining one, 4, is a full chunk.
     private static final int ABSENT = 0;
@@ -62,26 +66,44 @@ final class Version1File {
             readHeader(Integer.toUnsignedLong(index.getInt()) * RECORD_ALIGNMENT);
         }
         Header deletions = headers.remove(DELETED_USERS);
-        deletedUsers = deletions == null ? IdSet.EMPTY : applyEntries(deletions, IdSet.EMPTY);
+        deletedUsers = deletions == null ? IdSet.EMPTY : applyEntries(deletions, interval, IdSet.EMPTY);
     }
 
     Set<TagKey> getKeys() {
         return headers.keySet();
     }
 
-    /** Returns a tag's members after this file, given those before it. Null stands for a tag that does not exist. */
+    /** Returns a tag's members in {@code slice} after this file, given those before it. Null stands for a tag that does not exist. */
     @Nullable
-    IdSet applyRecord(TagKey key, @Nullable IdSet earlierMembers) throws CorruptSegmentException {
+    IdSet applyRecord(TagKey key, IdInterval slice, @Nullable IdSet earlierMembers) throws CorruptSegmentException {
         IdSet members = earlierMembers == null ? null : IdSets.subtract(earlierMembers, deletedUsers);
         Header header = headers.get(key);
         if (header == null) {
             return members;
         }
         return switch (header.kind()) {
-            case EDITED -> applyEntries(header, Objects.requireNonNullElse(members, IdSet.EMPTY));
-            case REPLACED -> applyEntries(header, IdSet.EMPTY);
+            case EDITED -> applyEntries(header, slice, Objects.requireNonNullElse(members, IdSet.EMPTY));
+            case REPLACED -> applyEntries(header, slice, IdSet.EMPTY);
             case DROPPED -> null;
         };
+    }
+
+    /** Returns IDs in the range at which to cut a tag so that this file has about {@link #SLICE_BYTES} of each slice. */
+    List<Long> listSliceStarts(TagKey key) throws CorruptSegmentException {
+        Header header = headers.get(key);
+        if (header == null) {
+            return List.of();
+        }
+        List<Long> firstIds = new ArrayList<>();
+        ByteBuffer directory = readDirectory(header);
+        for (int index = 0; index < header.entryCount(); index++) {
+            long firstId = getChunkIndex(header, directory, index) << IdInterval.CHUNK_BITS;
+            if (getPayloadEnd(directory, index) / SLICE_BYTES > getPayloadEnd(directory, index - 1) / SLICE_BYTES
+                    && interval.contains(firstId)) {
+                firstIds.add(firstId);
+            }
+        }
+        return List.copyOf(firstIds);
     }
 
     private void readHeader(long offset) throws CorruptSegmentException {
@@ -98,23 +120,25 @@ final class Version1File {
                 new Header(kind, firstChunk, entryCount, flags >>> 4, paddingBytes, nameOffset + nameLength));
     }
 
-    private IdSet applyEntries(Header header, IdSet earlierMembers) throws CorruptSegmentException {
-        int directoryBytes = header.entryCount() * (Integer.BYTES + header.keyBytes());
-        ByteBuffer directory = file.readBytes(header.entriesOffset(), directoryBytes);
+    private IdSet applyEntries(Header header, IdInterval slice, IdSet earlierMembers) throws CorruptSegmentException {
+        ByteBuffer directory = readDirectory(header);
+        int fromIndex = countEntriesBelow(header, directory, slice.firstId() >>> IdInterval.CHUNK_BITS);
+        int toIndex = countEntriesBelow(header, directory, (slice.lastId() >>> IdInterval.CHUNK_BITS) + 1);
+        int skippedBytes = getPayloadEnd(directory, fromIndex - 1);
         ByteBuffer payloads = file.readBytes(
-                header.entriesOffset() + directoryBytes + header.paddingBytes(),
-                getPayloadEnd(directory, header.entryCount() - 1));
+                header.entriesOffset() + directory.capacity() + header.paddingBytes() + skippedBytes,
+                getPayloadEnd(directory, toIndex - 1) - skippedBytes);
         IdSet.Builder added = new IdSet.Builder();
         IdSet.Builder removed = new IdSet.Builder();
         Set<Long> replacedChunks = new HashSet<>();
-        for (int index = 0; index < header.entryCount(); index++) {
+        for (int index = fromIndex; index < toIndex; index++) {
             long chunkIndex = getChunkIndex(header, directory, index);
             int encoding = directory.getInt(index * Integer.BYTES) >>> ENTRY_END_BITS;
-            if (encoding == ABSENT || !interval.contains(chunkIndex << IdInterval.CHUNK_BITS)) {
+            if (encoding == ABSENT) {
                 continue;
             }
             int start = getPayloadEnd(directory, index - 1);
-            ByteBuffer payload = payloads.slice(start, getPayloadEnd(directory, index) - start)
+            ByteBuffer payload = payloads.slice(start - skippedBytes, getPayloadEnd(directory, index) - start)
                     .order(ByteOrder.LITTLE_ENDIAN);
             if (encoding == EDITS) {
                 copyValues(payload, payload.getChar(), chunkIndex, removed);
@@ -134,6 +158,18 @@ final class Version1File {
             }
         }
         return IdSets.unite(IdSets.subtract(kept.build(), removed.build()), added.build());
+    }
+
+    private ByteBuffer readDirectory(Header header) throws CorruptSegmentException {
+        return file.readBytes(header.entriesOffset(), header.entryCount() * (Integer.BYTES + header.keyBytes()));
+    }
+
+    private static int countEntriesBelow(Header header, ByteBuffer directory, long chunkIndex) {
+        int count = 0;
+        while (count < header.entryCount() && getChunkIndex(header, directory, count) < chunkIndex) {
+            count++;
+        }
+        return count;
     }
 
     private static long getChunkIndex(Header header, ByteBuffer directory, int index) {
