@@ -28,8 +28,13 @@ final class Applier {
     /** A version is published at least this often during a catch-up. */
     private static final int MAX_RUN_BYTES = 4 << 20;
 
-    /** How long small entries wait for running counts. Longer than a usual pass; after it, they copy what they edit. */
-    private static final long MAX_LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /**
+     * How long small entries wait for running counts before they copy what they edit. A follower that waited longer would
+     * evaluate versions that rule F refuses.
+     */
+    private static final long MAX_LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     interface Listener {
         /** Called in log order, when {@link #getView} already includes the entry. */
@@ -52,6 +57,7 @@ final class Applier {
     private RangeState state;
     private EventLoop.@Nullable Timer leaseTimer;
     private boolean isLeaseWaitOver;
+    private boolean isMemoryRetryScheduled;
     private long deltaBytes;
     private long fileBytes;
     private long growthBytes;
@@ -175,6 +181,9 @@ final class Applier {
         if (isLent || view.appliedIndex() >= commitIndex || !budget.admitsEntries(isLarge, retry)) {
             return;
         }
+        if (isLarge && mustWaitForMemory()) {
+            return;
+        }
         List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);
         if (isLarge) {
             long entryBytes = log.getBytesBetween(view.appliedIndex(), view.appliedIndex() + entries.size());
@@ -192,7 +201,7 @@ final class Applier {
             if (getView().appliedIndex() < commitIndex) {
                 retry.run();
             }
-        } else if (budget.admitsEntries(true, retry)) {
+        } else if (!mustWaitForMemory() && budget.admitsEntries(true, retry)) {
             applyOnWorker(entries, budget.getMaxEstimate());
         }
     }
@@ -205,6 +214,24 @@ final class Applier {
             updateCharge(0);
             runExclusively(closed -> closeStore(closed.getStore()));
         }
+    }
+
+    /**
+     * Bulk entries create tags that only a checkpoint makes evictable. Far above the budget, they wait for the one that the
+     * {@link Evictor} requests (I8).
+     */
+    private boolean mustWaitForMemory() {
+        if (!environment.nativeHeap().isExhausted() || !state.getStore().hasUnevictableTags()) {
+            return false;
+        }
+        if (!isMemoryRetryScheduled) {
+            isMemoryRetryScheduled = true;
+            environment.loop().schedule(MEMORY_RETRY_NANOS, () -> {
+                isMemoryRetryScheduled = false;
+                retry.run();
+            });
+        }
+        return true;
     }
 
     private boolean mustWaitForLeases() {
@@ -240,7 +267,7 @@ final class Applier {
     }
 
     /** Freeing the tags of a range takes milliseconds. */
-    private void releaseOnWorker(RangeVersion version) {
+    void releaseOnWorker(RangeVersion version) {
         environment.workers().execute(Priority.WRITE, version::release);
     }
 

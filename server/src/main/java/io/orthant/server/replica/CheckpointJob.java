@@ -82,6 +82,9 @@ final class CheckpointJob {
                 ? new PurgeState(environment.loop().getWallClockMillis(), false)
                 : persistence.getCompactionPolicy().getPurgeState(store);
         checkpoint = store.beginCheckpoint(isPurging && CompactionPolicy.gainsFromRenumbering(store));
+        // Freeing what the updates have copied meanwhile takes too long for the loop, so a worker gets the last
+        // reference.
+        checkpoint.getVersion().retain();
         fileName = segmentFiles.createName(replica.getRangeId());
         startNanos = environment.loop().getNanoTime();
     }
@@ -162,6 +165,7 @@ final class CheckpointJob {
         if (!hasEndedCheckpoint) {
             store.abortCheckpoint(checkpoint);
         }
+        replica.getApplier().releaseOnWorker(checkpoint.getVersion());
         if (renumberedStore != null) {
             renumberedStore.close();
         }

@@ -222,8 +222,8 @@ class ImportTest {
 
         client.importData(ImportFormat.IDS, "hashed", false, text.getBytes(UTF_8));
 
-        assertThatThrownBy(() -> client.update(List.of(Update.add("hashed", Arrays.copyOf(userIds, 1_000_000)))))
-                .hasMessageContaining("limit_exceeded");
+        client.update(List.of(Update.add("hashed_subset", Arrays.copyOf(userIds, 1_000_000))));
+        assertThat(client.count("hashed AND hashed_subset")).isEqualTo(1_000_000);
         assertThat(client.count("hashed")).isEqualTo(userIds.length);
         assertThat(cluster.findProcesses()).hasSize(3);
     }
