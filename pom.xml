@@ -176,6 +176,9 @@
         <version>3.5.6</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <environmentVariables>
+            <ORTHANT_WARM_UP>0</ORTHANT_WARM_UP>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <orthant.home>${maven.multiModuleProjectDirectory}</orthant.home>

@@ -103,6 +103,14 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(names = "--manual-placement", description = "Turn off automatic splits and balancing. Repair still runs.")
     private boolean isPlacementManual;
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            defaultValue = "${env:ORTHANT_WARM_UP:-8}",
+            description = "How long to run on temporary data before listening, so that the first requests are fast."
+                    + " 0 suits tests. Default: ORTHANT_WARM_UP, or 8.")
+    private int warmUpSeconds;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         // The date disarms an option that stays behind in a start script.
@@ -112,21 +120,23 @@ public final class ServerCommand implements Callable<Integer> {
             System.err.println(
                     "orthant: warning: ignoring --accept-data-loss " + dataLossDate + ", since today is " + today);
         }
-        Node node = Node.start(new NodeOptions(
-                nodeId,
-                dataDirectory,
-                httpAddress,
-                advertisedUrl,
-                nodeAddress,
-                advertisedAddress,
-                seedAddresses,
-                zone,
-                new SecurityOptions(securityDirectory, allowsInsecure),
-                slowQueryThreshold,
-                backupDirectory,
-                acceptsDataLoss,
-                rangeBytes,
-                !isPlacementManual));
+        Node node = Node.start(
+                new NodeOptions(
+                        nodeId,
+                        dataDirectory,
+                        httpAddress,
+                        advertisedUrl,
+                        nodeAddress,
+                        advertisedAddress,
+                        seedAddresses,
+                        zone,
+                        new SecurityOptions(securityDirectory, allowsInsecure),
+                        slowQueryThreshold,
+                        backupDirectory,
+                        acceptsDataLoss,
+                        rangeBytes,
+                        !isPlacementManual),
+                Duration.ofSeconds(warmUpSeconds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
         node.awaitClose();
         return 0;

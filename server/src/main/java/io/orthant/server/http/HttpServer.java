@@ -90,7 +90,6 @@ public final class HttpServer implements AutoCloseable {
         }
         AccessControl accessControl = new AccessControl(services.tokens(), security.isEnabled(), options.bindAddress());
         AuditLog auditLog = new AuditLog(options.auditLogPath());
-        Thread.ofPlatform().name("http-warm-up").daemon().start(() -> HttpWarmUp.sendRequests(accessControl, auditLog));
         Dispatcher dispatcher = new Dispatcher(
                 listEndpoints(services, metrics),
                 accessControl,

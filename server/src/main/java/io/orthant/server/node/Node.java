@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.server.backup.BackupCoordinator;
 import io.orthant.server.http.HttpOptions;
@@ -24,13 +23,13 @@ import io.orthant.server.runtime.NettyEventLoop;
 import io.orthant.server.runtime.ResidentBudget;
 import io.orthant.server.runtime.SharedMemoryFile;
 import io.orthant.server.runtime.WorkerPools;
-import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.transport.NettyTransport;
 import io.orthant.server.transport.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
@@ -63,26 +62,40 @@ public final class Node implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile boolean isClosing;
 
-    private Node() {}
+    /** Whether the node belongs to the cluster of a {@link WarmUp}, and so must leave the process as it found it. */
+    private final boolean isTemporary;
+
+    private Node(boolean isTemporary) {
+        this.isTemporary = isTemporary;
+    }
 
     /**
      * Starts a node and returns once it listens. From then on, an uncaught error on any thread halts the process.
      *
+     * @param warmUpDuration how long the process runs its code on temporary data first
      * @throws IllegalArgumentException if {@code options} are invalid or unsafe
      * @throws IOException if the data directory is in use or an address cannot be resolved or bound
      */
-    public static Node start(NodeOptions options) throws IOException {
+    public static Node start(NodeOptions options, Duration warmUpDuration) throws IOException {
+        Node node = openNode(new Node(false), options, warmUpDuration);
+        Thread.setDefaultUncaughtExceptionHandler((_, error) -> node.haltProcess(error));
+        return node;
+    }
+
+    static Node startTemporary(NodeOptions options) throws IOException {
+        return openNode(new Node(true), options, Duration.ZERO);
+    }
+
+    private static Node openNode(Node node, NodeOptions options, Duration warmUpDuration) throws IOException {
         if (!NODE_ID.matcher(options.nodeId()).matches()) {
             throw new IllegalArgumentException("node ID '" + options.nodeId() + "' must match " + NODE_ID);
         }
-        Node node = new Node();
         try {
-            node.open(options);
+            node.open(options, warmUpDuration);
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
         }
-        Thread.setDefaultUncaughtExceptionHandler((_, error) -> node.haltProcess(error));
         return node;
     }
 
@@ -105,17 +118,17 @@ public final class Node implements AutoCloseable {
         closed.countDown();
     }
 
-    private void open(NodeOptions options) throws IOException {
+    private void open(NodeOptions options, Duration warmUpDuration) throws IOException {
         ProcessorCheck.warnIfSlow();
         NodeSecurity security = NodeSecurity.load(options.security());
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
+        WarmUp.run(options.dataDirectory(), security.isEnabled(), warmUpDuration);
         PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         // It is not closed with the node, since a backup thread may still be reading; the process ends anyway.
         NativeHeap nativeHeap = new NativeHeap(0);
         WorkerPools workers =
                 addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
-        workers.execute(Priority.BACKGROUND, Evaluator::warmUp);
         NettyEventLoop loop = addResource(new NettyEventLoop(this::haltProcess));
         Environment environment = new Environment(
                 options.nodeId(),
@@ -128,6 +141,10 @@ public final class Node implements AutoCloseable {
                 Runtime.getRuntime().maxMemory(),
                 nativeHeap,
                 this::haltProcess);
+        if (isTemporary) {
+            addResource(nativeHeap::releaseFreePages);
+            SharedMemoryFile.deleteFile(options.dataDirectory());
+        }
         ResidentBudget.startUpdates(environment);
         NettyTransport transport = new NettyTransport(
                 loop,
@@ -188,7 +205,9 @@ public final class Node implements AutoCloseable {
                         importer,
                         backups)));
         registerProcessMetrics(metrics, options.dataDirectory());
-        addResource(() -> transferLeaderships(loop, core));
+        if (!isTemporary) {
+            addResource(() -> transferLeaderships(loop, core));
+        }
         LOG.info(
                 "Node {} listens for clients at {} and for nodes at {}",
                 options.nodeId(),
@@ -226,7 +245,7 @@ public final class Node implements AutoCloseable {
 
     /** State is unknown after an unexpected error, and a crash is a fault that the cluster is built to tolerate. */
     private void haltProcess(Throwable error) {
-        if (isClosing) {
+        if (isClosing || isTemporary) {
             return;
         }
         try {

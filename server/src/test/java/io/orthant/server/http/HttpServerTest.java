@@ -251,12 +251,6 @@ class HttpServerTest {
         assertThat(stream.readBlockCount).hasValue(0);
     }
 
-    @Test
-    void warmUpRunsWholeRequests() {
-        assertThat(HttpWarmUp.sendRequests(accessControl, null))
-                .containsSubsequence("{\"count\":3}", "{\"update_count\":2}");
-    }
-
     private static Endpoint createEndpoint(String path, Input input, Endpoint.Handler handler) {
         return Endpoint.ofApi(path, Role.COUNT, input, List.of(Fields.TAG), Execution.INLINE, handler);
     }

@@ -26,8 +26,8 @@ class NodeTest {
 
     @Test
     void refusesAMalformedNodeId() {
-        assertThatThrownBy(
-                        () -> Node.start(createOptions("a/b", "127.0.0.1:7701", null, SecurityOptions.LOOPBACK_ONLY)))
+        assertThatThrownBy(() -> Node.start(
+                        createOptions("a/b", "127.0.0.1:7701", null, SecurityOptions.LOOPBACK_ONLY), Duration.ZERO))
                 .hasMessageContaining("node ID 'a/b'");
     }
 
@@ -65,7 +65,7 @@ class NodeTest {
         try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             NodeOptions options =
                     createOptions("n1", "127.0.0.1:" + taken.getLocalPort(), null, SecurityOptions.LOOPBACK_ONLY);
-            assertThatThrownBy(() -> Node.start(options)).hasMessageContaining("cannot listen on");
+            assertThatThrownBy(() -> Node.start(options, Duration.ZERO)).hasMessageContaining("cannot listen on");
         }
         DirectoryDisk.open(directory).close();
         SharedMemoryFile.deleteFile(directory);

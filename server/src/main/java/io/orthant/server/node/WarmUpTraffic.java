@@ -1,0 +1,169 @@
+package io.orthant.server.node;
+
+import io.orthant.client.BundleWriter;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.TagSelection;
+import io.orthant.client.api.Update;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The requests of {@link WarmUp}. They are small and many, since the JVM compiles a method after a number of calls. */
+final class WarmUpTraffic {
+    private static final int USER_COUNT = 1 << 18;
+    private static final int RANGE_COUNT = 4;
+    private static final int TAG_COUNT = 200;
+    private static final int UPDATES_PER_REQUEST = 50;
+
+    /** Enough for counts to share batches. */
+    private static final int COUNT_THREAD_COUNT = 8;
+
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\?");
+    private static final List<String> TEMPLATES = List.of(
+            "?",
+            "? AND ? AND NOT ?",
+            "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
+            "? OR ? OR ? OR ? OR ? OR ? OR ? OR ? OR ? OR ?");
+
+    private interface Operation {
+        void run() throws IOException;
+    }
+
+    private final OrthantClient client;
+    private final long deadlineNanos;
+    private final int maxRoundCount;
+    private final LongAdder successCount = new LongAdder();
+
+    WarmUpTraffic(OrthantClient client, long deadlineNanos, int maxRoundCount) {
+        this.maxRoundCount = maxRoundCount;
+        this.client = client;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    long getSuccessCount() {
+        return successCount.sum();
+    }
+
+    /** Founds and loads the cluster, and then sends every kind of request until the deadline. */
+    void sendRequests(int nodeCount) {
+        client.getAdmin().initialize(nodeCount);
+        for (int index = 1; index < RANGE_COUNT; index++) {
+            client.getAdmin().split((long) USER_COUNT / RANGE_COUNT * index);
+        }
+        importBundle("t", 1);
+        List<Operation> operations =
+                new ArrayList<>(Collections.nCopies(COUNT_THREAD_COUNT, () -> client.count(generateExpression())));
+        operations.addAll(List.of(this::sendUpdates, this::sendUpdates, this::readInBulk, this::writeInBulk));
+        CompletableFuture.allOf(operations.stream()
+                        .map(operation -> CompletableFuture.runAsync(
+                                () -> repeatOperation(operation),
+                                Thread.ofPlatform().name("warm-up").daemon()::start))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    private void repeatOperation(Operation operation) {
+        int roundCount = 0;
+        while (roundCount < maxRoundCount && System.nanoTime() - deadlineNanos < 0) {
+            try {
+                operation.run();
+                successCount.increment();
+                roundCount++;
+            } catch (OrthantException e) {
+                if (!e.getCode().isRetryable()) {
+                    throw e;
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private void sendUpdates() {
+        client.update(Stream.generate(() -> new Update(
+                        drawInteger(5) == 0 ? Update.Op.REMOVE : Update.Op.ADD,
+                        drawTag(),
+                        ThreadLocalRandom.current()
+                                .longs(1 + drawInteger(3), 0, USER_COUNT + successCount.sum())
+                                .toArray()))
+                .limit(UPDATES_PER_REQUEST)
+                .toList());
+    }
+
+    private void readInBulk() throws IOException {
+        for (ExportFormat format : List.of(ExportFormat.ROARING64, ExportFormat.TEXT)) {
+            String expression = format == ExportFormat.TEXT ? "t20" : "t1";
+            client.export(expression, QueryOptions.DEFAULT).writeTo(OutputStream.nullOutputStream(), format);
+            try (InputStream stream = client.openExportStream(expression, format, QueryOptions.DEFAULT)) {
+                stream.transferTo(OutputStream.nullOutputStream());
+            }
+        }
+        client.countAll(List.of("ANY(t19*)", "AT_LEAST(2, t1, t2, t30)", "NOT t3"), QueryOptions.DEFAULT);
+        client.getBreakdown(drawTag(), TagSelection.ofPrefix("t19").withTop(5), QueryOptions.DEFAULT);
+        client.listUsers(generateExpression(), 100, QueryOptions.DEFAULT);
+        client.listTags("t1", null, 10);
+    }
+
+    private void writeInBulk() {
+        importBundle("copy", TAG_COUNT / 10);
+        String table = Stream.generate(() -> drawInteger(USER_COUNT) + "," + drawTag())
+                .limit(UPDATES_PER_REQUEST)
+                .collect(Collectors.joining("\n", "user_id,tag\n", "\n"));
+        client.importData(ImportFormat.CSV, null, false, table.getBytes(StandardCharsets.UTF_8));
+        client.saveTag("saved", generateExpression());
+        client.deleteUsers(drawInteger(USER_COUNT));
+        client.getMetricsAsync(client.getNodes().getFirst().httpUrl()).join();
+    }
+
+    /** The tags range from dense to a few members, and every tenth has a run, so that each encoding occurs. */
+    private void importBundle(String tagPrefix, int firstRank) {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try {
+            BundleWriter writer = new BundleWriter(body);
+            for (int rank = firstRank; rank <= TAG_COUNT; rank++) {
+                RoaringBitmap members = RoaringBitmap.bitmapOf(ThreadLocalRandom.current()
+                        .ints(USER_COUNT / 2 / rank / rank, 0, USER_COUNT)
+                        .toArray());
+                if (rank % 10 == 0) {
+                    long firstId = drawInteger(USER_COUNT);
+                    members.add(firstId, firstId + USER_COUNT / rank);
+                    members.runOptimize();
+                }
+                writer.write(tagPrefix + rank, members);
+            }
+            writer.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        client.importData(ImportFormat.BUNDLE, null, false, body.toByteArray());
+    }
+
+    private static String generateExpression() {
+        return PLACEHOLDER.matcher(TEMPLATES.get(drawInteger(TEMPLATES.size()))).replaceAll(_ -> drawTag());
+    }
+
+    private static String drawTag() {
+        return "t" + (int) Math.pow(TAG_COUNT, ThreadLocalRandom.current().nextDouble());
+    }
+
+    private static int drawInteger(int bound) {
+        return ThreadLocalRandom.current().nextInt(bound);
+    }
+}
