@@ -42,11 +42,6 @@ final class ExportLoad {
             if (!group.ownsItem(index)) {
                 return;
             }
-            // One export of each kind at a time lets the JIT see them during the warm-up, as it sees counts and
-            // updates.
-            while ((index == 0 || index == settings.exportCount() - 1) && group.getNanos() < startNanos) {
-                runExport(index < settings.stalledExportCount(), group.getNanos());
-            }
             group.sleepUntil(startNanos);
             while (group.getNanos() < endNanos) {
                 runExport(index < settings.stalledExportCount(), endNanos);

@@ -24,12 +24,10 @@ final class Schedule {
         return times.build().toArray();
     }
 
-    /** The warm-up has bursts too, at least one, which open the connections and get their code paths compiled. */
+    /** The warm-up has no bursts, since users do not rehearse theirs. */
     static long[] createBursts(LoadSettings settings) {
         LongStream.Builder times = LongStream.builder();
-        double leadSeconds = Math.min(settings.warmUpSeconds(), BURST_PERIOD_SECONDS) / 2;
-        double earlierBurstCount = Math.floor((settings.warmUpSeconds() - 2 * leadSeconds) / BURST_PERIOD_SECONDS);
-        for (double seconds = -leadSeconds - earlierBurstCount * BURST_PERIOD_SECONDS;
+        for (double seconds = Math.min(settings.durationSeconds(), BURST_PERIOD_SECONDS) / 2;
                 seconds < settings.durationSeconds();
                 seconds += BURST_PERIOD_SECONDS) {
             for (int index = 0; index < settings.burstSize(); index++) {

@@ -34,7 +34,7 @@ final class BenchRunOptions {
             names = "--warm-up",
             paramLabel = "SECONDS",
             description = "Checked but not measured (default: ${DEFAULT-VALUE}).")
-    double warmUpSeconds = 15;
+    double warmUpSeconds = 10;
 
     @Option(
             names = "--counts-per-second",

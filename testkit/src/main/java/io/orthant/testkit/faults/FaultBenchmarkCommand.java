@@ -16,6 +16,7 @@ import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +82,16 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     String heap = "2g";
 
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
-    double warmUpSeconds = 20;
+    double warmUpSeconds = 10;
+
+    @Option(
+            names = "--overload-rate",
+            description = "Counts per second of the overloading client (default: ${DEFAULT-VALUE}).")
+    double overloadRate = 8_000;
+
+    @Option(names = "--server-lib", paramLabel = "DIR", defaultValue = "${env:ORTHANT_SERVER_LIB}", hidden = true)
+    @Nullable
+    Path serverLibrary;
 
     @Option(names = "--seed", description = "Selects the data and the queries (default: a new one).")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
@@ -91,7 +101,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             description = "Also save, replace and drop tags concurrently, and check their counts.")
     boolean hasTagOperations;
 
-    @Option(names = "--secure", description = "Use TLS and tokens. Excludes network_cut and slow_network.")
+    @Option(names = "--secure", description = "Use TLS and tokens. Excludes network_cut, zone_cut and slow_network.")
     boolean isSecure;
 
     @Override
@@ -99,13 +109,20 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         boolean needsProxies = scenarios.stream().anyMatch(Scenario::needsProxies);
         if (isSecure && needsProxies) {
             throw new ParameterException(
-                    spec.commandLine(), "--secure needs --scenarios without network_cut and slow_network");
+                    spec.commandLine(), "--secure needs --scenarios without network_cut, zone_cut and slow_network");
         }
         PrintWriter output = spec.commandLine().getOut();
         output.println("running with --seed " + seed);
+        if (serverLibrary != null) {
+            // The launcher starts nodes with the class path that this property names.
+            System.setProperty(
+                    "java.class.path", serverLibrary.resolve("orthant.jar").toString());
+        }
         TestCluster.Builder builder = TestCluster.builder(workDirectory)
                 .nodeCount(nodeCount)
-                .withOptions(options -> (isSecure ? options.withSecurity() : options).withHeap(heap));
+                .withOptions(options -> (isSecure ? options.withSecurity() : options)
+                        .withHeap(heap)
+                        .withServerArguments(index -> List.of("--zone", "z" + index % ScenarioPlayer.ZONE_COUNT)));
         if (needsProxies) {
             builder.withProxies();
         }
@@ -127,8 +144,9 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             new DatasetLoader(cluster.getClient(), group, dataset).loadDataset(IMPORT_THREAD_COUNT);
             BenchmarkRun run = new BenchmarkRun(cluster.getClient(), group, seed);
             try (TagOperationWorkload tagOperations =
-                    hasTagOperations ? new TagOperationWorkload(cluster, dataset, run) : null) {
-                return runScenarios(cluster, endpointClient, dataset, run, tagOperations) ? 0 : 1;
+                            hasTagOperations ? new TagOperationWorkload(cluster, dataset, run) : null;
+                    CompetingWork competitor = new CompetingWork(cluster, run)) {
+                return runScenarios(cluster, endpointClient, dataset, run, competitor, tagOperations) ? 0 : 1;
             }
         }
     }
@@ -139,13 +157,15 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             OrthantClient endpointClient,
             Dataset dataset,
             BenchmarkRun run,
+            CompetingWork competitor,
             @Nullable TagOperationWorkload tagOperations)
             throws IOException, InterruptedException {
         PrintWriter output = spec.commandLine().getOut();
         if (tagOperations != null) {
             tagOperations.startClients();
         }
-        ScenarioPlayer player = new ScenarioPlayer(cluster, dataset);
+        ScenarioPlayer player = new ScenarioPlayer(cluster, dataset, competitor, overloadRate);
+        ScenarioSummary summary = new ScenarioSummary();
         TextReport report = new TextReport(output);
         Path resultFile = workDirectory.resolve("result.json");
         List<Measurement> measurements = new ArrayList<>();
@@ -153,10 +173,22 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             output.printf("%nscenario %s", scenarios.get(index));
             Scenario scenario = scenarios.get(index);
             OrthantClient countClient = scenario == Scenario.ENDPOINT_PAUSE ? endpointClient : cluster.getClient();
-            Measurement measurement = measureScenario(
-                    run, countClient, player, scenario, index == 0 || scenario == Scenario.EXPORTS ? warmUpSeconds : 1);
+            int firstEventIndex = player.getEvents().size();
+            player.prepareScenario(scenario);
+            double warmUp = index == 0 ? warmUpSeconds : 1;
+            Measurement measurement =
+                    measureScenario(run, countClient, player, scenario, scenario == Scenario.COLD_START ? 0 : warmUp);
+            List<String> failures = competitor.drainFailures();
+            summary.addScenario(
+                    scenario,
+                    measurement,
+                    player.getEvents()
+                            .subList(firstEventIndex, player.getEvents().size()),
+                    failures.size());
+            Files.writeString(workDirectory.resolve("summary.txt"), summary.getText());
             report.printMeasurement(measurement);
             report.printEvents(measurement, player.getEvents());
+            failures.stream().distinct().forEach(failure -> output.println("failed: " + failure));
             // A run that is interrupted keeps its samples, with no answer checked.
             measurements.add(measurement);
             new BenchmarkResult(
@@ -170,6 +202,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         boolean areTagsRight = tagOperations == null || tagOperations.checkAnswers(output);
         BenchmarkResult result = run.checkAnswers().withEvents(player.getEvents());
         result.writeFile(resultFile);
+        output.printf("%n%s", summary.getText());
         report.printCheck(result.check());
         return areTagsRight && result.check().wrongCount() == 0;
     }
@@ -178,6 +211,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             BenchmarkRun run, OrthantClient countClient, ScenarioPlayer player, Scenario scenario, double warmUp)
             throws IOException {
         boolean hasExports = scenario == Scenario.EXPORTS;
+        boolean isIdle = scenario == Scenario.ABANDONED_QUERY;
         CompletableFuture<Void> playing = CompletableFuture.runAsync(
                 () -> {
                     Waits.sleep(EVENT_DELAY.plusMillis((long) (warmUp * 1e3)));
@@ -192,8 +226,8 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                 new LoadSettings(
                         warmUp,
                         scenario.getDurationSeconds(),
-                        Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
-                        LoadSettings.REFERENCE_UPDATES_PER_SECOND,
+                        isIdle ? 0 : Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
+                        isIdle ? 0 : LoadSettings.REFERENCE_UPDATES_PER_SECOND,
                         LoadSettings.REFERENCE_CONNECTION_COUNT,
                         0,
                         hasExports ? EXPORT_COUNT : 0,

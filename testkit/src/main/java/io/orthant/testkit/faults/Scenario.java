@@ -1,5 +1,7 @@
 package io.orthant.testkit.faults;
 
+import java.util.Locale;
+
 /** What happens to the cluster during one measurement of {@link FaultBenchmarkCommand}. */
 enum Scenario {
     STEADY(15),
@@ -11,10 +13,26 @@ enum Scenario {
     NETWORK_CUT(10),
     SLOW_DISK(9),
     SLOW_NETWORK(10),
+    /** Each node in turn gets SIGTERM and starts again. */
+    ROLLING_RESTART(110),
+    /** The nodes of a zone are cut off one after another. */
+    ZONE_CUT(20),
+    /** A zone is paused until its replicas have been rebuilt elsewhere, and then returns. */
+    ZONE_LOSS(120),
+    /** All nodes restart before the measurement, which has no warm-up. */
+    COLD_START(20),
     SPLITS(14),
     MOVES(16),
     IMPORT(20),
     EXPORTS(20),
+    BACKUP(20),
+    DELETIONS(12),
+    BULK_DELETION(10),
+    EXPENSIVE_QUERIES(17),
+    /** One expensive query times out on an idle cluster, where its use of the CPU can be seen. */
+    ABANDONED_QUERY(9),
+    OVERLOAD(14),
+    STALLED_UPLOADS(12),
     /** Doubles the number of nodes. */
     GROW(90),
     /** Removes the newer half of the nodes. */
@@ -31,6 +49,10 @@ enum Scenario {
     }
 
     boolean needsProxies() {
-        return this == NETWORK_CUT || this == SLOW_NETWORK;
+        return this == NETWORK_CUT || this == SLOW_NETWORK || this == ZONE_CUT;
+    }
+
+    String getLabel() {
+        return name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
 }

@@ -4,6 +4,7 @@ import io.orthant.benchmarks.load.ClientGroup;
 import io.orthant.benchmarks.load.DatasetLoader;
 import io.orthant.benchmarks.result.BenchmarkResult;
 import io.orthant.benchmarks.workload.Dataset;
+import io.orthant.benchmarks.workload.QueryGenerator;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.RangeInfo;
 import io.orthant.testkit.cluster.ProxyNetwork;
@@ -12,8 +13,8 @@ import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -21,6 +22,9 @@ import java.util.concurrent.TimeUnit;
 final class ScenarioPlayer {
     /** Receives all counts of {@link Scenario#ENDPOINT_PAUSE}. */
     static final String ENDPOINT_NODE_ID = "n2";
+
+    /** The node of index {@code i} is in zone {@code i % ZONE_COUNT}. */
+    static final int ZONE_COUNT = 3;
 
     private static final Duration PAUSE_TIME = Duration.ofSeconds(2);
     private static final Duration FAULT_TIME = Duration.ofSeconds(5);
@@ -39,9 +43,13 @@ final class ScenarioPlayer {
     private final TestCluster cluster;
     private final OrthantClient client;
     private final Dataset dataset;
+    private final CompetingWork competitor;
+    private final double overloadRate;
     private final List<BenchmarkResult.Event> events = new ArrayList<>();
 
-    ScenarioPlayer(TestCluster cluster, Dataset dataset) {
+    ScenarioPlayer(TestCluster cluster, Dataset dataset, CompetingWork competitor, double overloadRate) {
+        this.competitor = competitor;
+        this.overloadRate = overloadRate;
         this.cluster = cluster;
         this.dataset = dataset;
         client = cluster.getClient();
@@ -51,12 +59,44 @@ final class ScenarioPlayer {
         return events;
     }
 
+    /** Runs before the load of {@code scenario} starts. */
+    void prepareScenario(Scenario scenario) throws IOException {
+        if (scenario == Scenario.COLD_START) {
+            cluster.getNodeIds().parallelStream().forEach(cluster.getLauncher()::stopNode);
+            recordEvent("until ready", () -> {
+                cluster.getNodeIds().forEach(cluster::startNode);
+                cluster.awaitReadiness();
+            });
+        }
+    }
+
     void playScenario(Scenario scenario) throws IOException {
-        String name = scenario.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        String name = scenario.getLabel();
         String faultyNode = scenario == Scenario.ENDPOINT_PAUSE ? ENDPOINT_NODE_ID : findHottestLeader();
         ProxyNetwork network = cluster.getNetwork();
         switch (scenario) {
-            case STEADY, EXPORTS -> {}
+            case STEADY, EXPORTS, COLD_START -> {}
+            case ROLLING_RESTART -> recordEvent(name, this::restartNodesInTurn);
+            case ZONE_CUT -> {
+                recordEvent(name, this::cutZone);
+                holdFault("return", FAULT_TIME, network::healAll, () -> {});
+            }
+            case ZONE_LOSS -> loseZone();
+            case BACKUP -> recordEvent(name, competitor::writeBackup);
+            case DELETIONS -> recordEvent(name, competitor::deleteUsersSingly);
+            case BULK_DELETION -> recordEvent(name, competitor::deleteInBulk);
+            case EXPENSIVE_QUERIES -> recordEvent(name, competitor::sendExpensiveQueries);
+            case ABANDONED_QUERY -> {
+                double busySeconds = competitor.measureAbandonedWork() / 1e3;
+                double nowSeconds = System.currentTimeMillis() / 1e3;
+                events.add(new BenchmarkResult.Event("work after timeout", nowSeconds - busySeconds, nowSeconds));
+            }
+            case OVERLOAD ->
+                recordEvent(
+                        name,
+                        () -> competitor.sendOverload(
+                                new QueryGenerator(~dataset.seed(), dataset.tagCount()), overloadRate));
+            case STALLED_UPLOADS -> recordEvent(name, competitor::stallUploads);
             case PAUSE, ENDPOINT_PAUSE ->
                 holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(faultyNode), () -> cluster.resumeNode(faultyNode));
             case KILL -> {
@@ -95,6 +135,48 @@ final class ScenarioPlayer {
                 .filter(Objects::nonNull)
                 .toList()
                 .getLast();
+    }
+
+    private void restartNodesInTurn() {
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.getLauncher().stopNode(nodeId);
+            cluster.startNode(nodeId);
+            cluster.awaitReplication();
+        }
+    }
+
+    private List<String> listFirstZone() {
+        List<String> nodeIds = cluster.getNodeIds();
+        return nodeIds.stream()
+                .filter(nodeId -> nodeIds.indexOf(nodeId) % ZONE_COUNT == 0)
+                .toList();
+    }
+
+    private void cutZone() {
+        for (String nodeId : listFirstZone()) {
+            cluster.getNetwork().isolateNode(nodeId, cluster.getNodeIds());
+            Waits.sleep(PAUSE_TIME);
+        }
+        Waits.sleep(FAULT_TIME);
+    }
+
+    private void loseZone() throws IOException {
+        List<String> zone = listFirstZone();
+        recordEvent("until repaired", () -> {
+            for (String nodeId : zone) {
+                cluster.pauseNode(nodeId);
+            }
+            Waits.waitUntil(
+                    "no range has a replica on " + zone,
+                    Duration.ofMinutes(5),
+                    () -> client.getRanges().stream().allMatch(range -> Collections.disjoint(range.replicas(), zone)));
+        });
+        recordEvent("return", () -> {
+            for (String nodeId : zone) {
+                cluster.resumeNode(nodeId);
+            }
+            Waits.sleep(FAULT_TIME.multipliedBy(2));
+        });
     }
 
     private void splitRanges() {

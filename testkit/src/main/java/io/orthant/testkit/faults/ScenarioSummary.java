@@ -1,0 +1,65 @@
+package io.orthant.testkit.faults;
+
+import io.orthant.benchmarks.result.BenchmarkResult.Event;
+import io.orthant.benchmarks.result.LatencySummary;
+import io.orthant.benchmarks.result.Measurement;
+import io.orthant.benchmarks.result.RequestKind;
+import io.orthant.benchmarks.result.Samples;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** A table with one row per scenario, and one per event for the counts that started during it. */
+final class ScenarioSummary {
+    private static final int WINDOW_SECONDS = 10;
+
+    private final StringBuilder text =
+            new StringBuilder("scenario: failed requests, worst 10 s p99 | event: seconds, p99, x steady, max\n");
+    private double steadyP99 = Double.NaN;
+
+    void addScenario(Scenario scenario, Measurement measurement, List<Event> events, int otherFailureCount) {
+        Samples counts = measurement.getSamples(RequestKind.COUNT);
+        double seconds = measurement.settings().durationSeconds();
+        LatencySummary whole = measurement.summarize(RequestKind.COUNT);
+        LatencySummary exports = measurement.summarize(RequestKind.EXPORT);
+        if (scenario == Scenario.STEADY) {
+            steadyP99 = whole.p99();
+        }
+        double worstP99 = IntStream.rangeClosed(0, Math.max(0, (int) seconds - WINDOW_SECONDS))
+                .mapToDouble(
+                        start -> counts.summarize(start, start + WINDOW_SECONDS).p99())
+                .max()
+                .orElseThrow();
+        int failureCount = otherFailureCount
+                + whole.failureCount()
+                + exports.failureCount()
+                + measurement.summarize(RequestKind.UPDATE).failureCount();
+        text.append(String.format(Locale.ROOT, "%s: %d, %.0f", scenario.getLabel(), failureCount, worstP99));
+        if (events.isEmpty()) {
+            appendPeriod("all", seconds, whole);
+        }
+        for (Event event : events) {
+            double from = event.fromEpochSeconds() - measurement.startEpochSeconds();
+            double to = event.toEpochSeconds() - measurement.startEpochSeconds();
+            String name = event.name().equals(scenario.getLabel()) ? "event" : event.name();
+            appendPeriod(to > seconds ? name + " (outlasted the load)" : name, to - from, counts.summarize(from, to));
+        }
+        if (exports.requestCount() > 0) {
+            text.append(String.format(
+                    Locale.ROOT, " | %d exports, median %.1f s", exports.requestCount(), exports.p50() / 1e3));
+        }
+        text.append('\n');
+    }
+
+    String getText() {
+        return text.toString();
+    }
+
+    private void appendPeriod(String name, double seconds, LatencySummary counts) {
+        text.append(String.format(Locale.ROOT, " | %s: %.2f s", name, seconds));
+        if (counts.requestCount() > 0) {
+            text.append(String.format(
+                    Locale.ROOT, ", %.0f, %.1fx, %.0f", counts.p99(), counts.p99() / steadyP99, counts.max()));
+        }
+    }
+}
