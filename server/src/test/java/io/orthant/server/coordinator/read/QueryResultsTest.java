@@ -201,7 +201,7 @@ class QueryResultsTest {
                 .isEqualTo(new CountResponse(1, List.of("b"), null));
         assertThat(simulation.awaitResult(
                         queries.count("a OR b OR c", new ReadOptions(firstRange.interval(), true, 100))))
-                .isEqualTo(new CountResponse(1, null, List.of("b")));
+                .isEqualTo(new CountResponse(1, List.of("b"), null));
 
         if (isKilled) {
             cluster.restartNode(faultyNodes.getFirst());
