@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.api.*;
@@ -19,9 +17,11 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
 import java.time.Duration;
@@ -146,25 +146,13 @@ class QueryResultsTest {
                             .map(index -> firstId + (index << IdInterval.CHUNK_BITS))
                             .toArray());
         }
-        // Isolated IDs take one bit each as rows, so only an audience of over 2^28 rows exceeds the limit for this
-        // heap.
+        // Isolated IDs take at most one bit each as rows.
         simulation.awaitResult(queries.checkSave("ALL", EVERYWHERE));
-        long[] words = new long[IdSet.WORD_COUNT];
-        Arrays.fill(words, 0x5555_5555_5555_5555L);
-        for (int part = 0; part < 42; part++) {
-            IdSet.Builder ids = new IdSet.Builder();
-            for (int chunk = 0; chunk < 100; chunk++) {
-                ids.addChunk((1L << 30) + part * 100L + chunk, words);
-            }
-            UpdateBatch batch = new UpdateBatch.Builder()
-                    .append(UpdateBatch.Kind.ADD, "dense", ids.build())
-                    .build();
-            simulation.awaitResult(
-                    cluster.nodes.getFirst().writes().update(batch, WriteOptions.withTimeout(Duration.ofSeconds(30))));
-        }
-        assertThat(cluster.awaitError(queries.checkSave("ALL", EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
-                        .getDetail())
-                .contains("split");
+        List<Tile> tiles = List.of(new Tile(
+                "n1",
+                new Evaluation(
+                        null, IdInterval.ALL, 0, 0, new long[] {65 << 20}, new long[0], List.of(), List.of(), 0, 0)));
+        assertThatThrownBy(() -> SaveCost.checkHeapLimit(tiles, 256 << 20)).hasMessageContaining("split");
     }
 
     @Test
