@@ -188,10 +188,9 @@ class Client:
 
         They are ``int`` or ``str``, as the cluster's ID type decides. A failure raises; it never ends early.
         """
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
-        plan = self._query("/v1/export/plan", Kind.SCAN, expression=str(expression), **fields)
-        for part in self._fetch_parts(str(expression), plan):
-            yield from (line[:-1].decode() for line in part) if plan.get("id_type") == "string" else map(int, part)
+        parts = self._fetch_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags))
+        lines = itertools.chain.from_iterable(parts)
+        return (line[:-1].decode() for line in lines) if self.get_id_type() == "string" else map(int, lines)
 
     def export_users(
         self,
@@ -294,9 +293,8 @@ class Client:
         """Start again after a save, replace or drop of one of the expression's tags."""
         for attempt_count in itertools.count(1):
             try:
-                plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
                 with path.open("wb") as output:
-                    for part in self._fetch_parts(expression, plan):
+                    for part in self._fetch_parts(expression, fields):
                         shutil.copyfileobj(part, output)
                     output.flush()
                     os.fsync(output.fileno())
@@ -319,8 +317,9 @@ class Client:
     def _run_command(self, path: str, **fields: Any) -> Any:
         return self._send(Request(Kind.COMMAND, path, _encode_body(self._write_timeout, **fields), self._write_timeout))
 
-    def _fetch_parts(self, expression: str, plan: dict[str, Any]) -> Iterator[IO[bytes]]:
+    def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
+        plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
 
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
             # Planning has validated the tags against the whole cluster.
