@@ -23,7 +23,7 @@ final class QuotingCheck {
 
     QuotingCheck(TableLayout layout) {
         this.layout = layout;
-        lastUsedColumn = layout.getLastUsedColumn();
+        lastUsedColumn = Math.max(layout.userIdColumn(), Math.max(layout.tagColumn(), layout.opColumn()));
     }
 
     void beginRow() {

@@ -1,70 +1,85 @@
 package io.orthant.server.ingest;
 
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Stages the batches of an import as the new members of a set of tags. Closing it before the end of the input discards them. */
+/** Stages the batches of an import as the new members of one tag. Closing it before the end of the input discards them. */
 final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     /** The node's services and limits, which all replacements share. */
     record Context(WriteCoordinator writes, TagCoordinator tagOperations, ClusterAdmin admin, long heapBytes) {}
 
-    /** A range is split when it holds this many samples. */
-    private static final int MAX_RANGE_SAMPLE_COUNT = 64;
-
     private final Context context;
-    private final TagSet targets;
+    private final String tag;
+    private final boolean isAscending;
     private final BatchSender sender;
     private final Duration timeout;
 
-    /** The bytes of members per sample. A range switches its staged members within one log entry, which must stay short. */
-    private final long sampleBytes;
+    /** A range's switch copies its staged members on the heap several times, within one log entry. */
+    private final long maxRangeWeight;
 
-    /** One chunk's base ID per {@code sampleBytes} of members, which shows where they lie in any input order. */
-    private final List<Long> sampledIds = new ArrayList<>();
-
-    private long unsampledBytes;
     private @Nullable TagReplacement replacement;
 
-    TagReplacer(Context context, TagSet targets, BatchSender sender, Duration timeout) {
+    /** The bound of the range that ascending input has reached; 0 for other input, which may all go to one range. */
+    private long rangeFirstId;
+
+    /** The bytes of the members from {@code rangeFirstId} on. */
+    private long rangeWeight;
+
+    /** @param isAscending whether IDs arrive in order */
+    TagReplacer(Context context, String tag, boolean isAscending, BatchSender sender, Duration timeout) {
         this.context = context;
-        this.targets = targets;
+        this.tag = tag;
+        this.isAscending = isAscending;
         this.sender = sender;
         this.timeout = timeout;
-        sampleBytes = Math.min(WriteCoordinator.MAX_BATCH_BYTES, context.heapBytes() / 12) / MAX_RANGE_SAMPLE_COUNT;
+        maxRangeWeight = Math.min(WriteCoordinator.MAX_BATCH_BYTES, context.heapBytes() / 12);
     }
 
     @Override
     public void acceptBatch(ImportBatch batch) {
-        int sampleCount = sampledIds.size();
+        long batchWeight = batch.updates().getBytes().length;
+        long lastBaseId = rangeFirstId;
         for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                unsampledBytes += (long) Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
-                if (unsampledBytes >= sampleBytes) {
-                    unsampledBytes -= sampleBytes;
-                    sampledIds.add(ids.getBaseId());
-                }
+                lastBaseId = ids.getBaseId();
             }
         }
-        if (sampledIds.size() > sampleCount && sampledIds.size() >= MAX_RANGE_SAMPLE_COUNT) {
-            splitFullRanges();
+        if (!batch.updates().hasOnlyIds(false)) {
+            // The switch copies rows, not the strings.
+            batchWeight = batch.updates().getPairCount() * Character.BYTES;
+        }
+        rangeWeight += batchWeight;
+        if (isAscending) {
+            long bound = provideRangeBound(lastBaseId);
+            if (bound > rangeFirstId) {
+                rangeFirstId = bound;
+                rangeWeight = batchWeight;
+            }
+        } else if (rangeWeight > maxRangeWeight) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the IDs of a text import with mode=replace need more than the limit of " + maxRangeWeight
+                            + " bytes; send a Roaring bitmap, or import into a new tag and save that as "
+                            + TagNames.describe(tag));
         }
         TagReplacement current = provideReplacement();
         sender.sendBatch(batch, (updates, _) -> current.addMembers(updates));
     }
 
-    /** Switches the tags to the staged members, and returns the number of pairs in the input. */
+    /** Switches the tag to the staged members, and returns the number of pairs in the input. */
     long finishReplacement() {
         long pairCount = sender.awaitBatches();
         TagReplacement current = provideReplacement();
@@ -79,30 +94,26 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         }
     }
 
-    /** Locks the tags only once the start of the input has been validated. */
+    /** Locks the tag only once the start of the input has been validated. */
     private TagReplacement provideReplacement() {
         if (replacement == null) {
             replacement = awaitResult(sender.checkConnection()
-                    .thenCompose(_ -> context.tagOperations().beginReplacement(targets, sender.createWriteOptions(0))));
+                    .thenCompose(_ -> context.tagOperations()
+                            .beginReplacement(TagSet.ofName(tag), sender.createWriteOptions(0))));
         }
         return replacement;
     }
 
-    /** Splits each range that would get too many members at their median. */
-    private void splitFullRanges() {
+    /** Returns the last range bound up to {@code baseId}, and makes one if a single range would get too many members. */
+    private long provideRangeBound(long baseId) {
         long[] firstIds = context.writes().listRangeFirstIds().join();
-        sampledIds.sort(null);
-        int end = sampledIds.size();
-        for (int rangeIndex = firstIds.length - 1; rangeIndex >= 0; rangeIndex--) {
-            int start = end;
-            while (start > 0 && sampledIds.get(start - 1) >= firstIds[rangeIndex]) {
-                start--;
-            }
-            if (end - start >= MAX_RANGE_SAMPLE_COUNT && sampledIds.get((start + end) / 2) > firstIds[rangeIndex]) {
-                awaitResult(context.admin().split(sampledIds.get((start + end) / 2), timeout));
-            }
-            end = start;
+        int index = Arrays.binarySearch(firstIds, baseId);
+        long bound = firstIds[index >= 0 ? index : -index - 2];
+        if (bound > rangeFirstId || rangeWeight < maxRangeWeight / 2) {
+            return bound;
         }
+        awaitResult(context.admin().split(baseId, timeout));
+        return baseId;
     }
 
     private static <T> T awaitResult(CompletableFuture<T> future) {

@@ -201,7 +201,7 @@ class QueryResultsTest {
                 .isEqualTo(new CountResponse(1, List.of("b"), null));
         assertThat(simulation.awaitResult(
                         queries.count("a OR b OR c", new ReadOptions(firstRange.interval(), true, 100))))
-                .isEqualTo(new CountResponse(1, List.of("b"), null));
+                .isEqualTo(new CountResponse(1, null, List.of("b")));
 
         if (isKilled) {
             cluster.restartNode(faultyNodes.getFirst());
@@ -342,6 +342,20 @@ class QueryResultsTest {
         assertThat(callCount.get())
                 .as("a majority of each range, per batch of 128")
                 .isLessThanOrEqualTo(3 * 2 * RANGE_COUNT);
+    }
+
+    @Test
+    void clientWithTooManyCountsStillExportsAndBlocksNoOtherClient() {
+        addUsers("a", 1);
+        List<? extends CompletableFuture<?>> counts = IntStream.range(0, 3_000)
+                .mapToObj(_ -> queries.count("a", EVERYWHERE))
+                .toList();
+        CompletableFuture<?> otherCount = queries.count("a", EVERYWHERE.withClientId(1));
+        simulation
+                .awaitResult(queries.openExport("a", ExportFormat.TEXT, EVERYWHERE))
+                .close();
+        simulation.awaitResult(otherCount);
+        cluster.awaitError(counts.getLast(), ErrorCode.OVERLOADED);
     }
 
     @Test
