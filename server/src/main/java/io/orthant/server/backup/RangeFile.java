@@ -10,7 +10,6 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
-import io.orthant.server.runtime.SlicedThread;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -83,7 +82,6 @@ public final class RangeFile {
                 observer.handleBatch(batch);
                 output.writeInt(batch.getBytes().length);
                 output.write(batch.getBytes());
-                SlicedThread.chargeBytes(batch.getBytes().length);
             });
             output.writeInt(0);
             channel.force(true);
@@ -107,8 +105,6 @@ public final class RangeFile {
                 }
                 byte[] bytes = new byte[length];
                 input.readFully(bytes);
-                SlicedThread.chargeBytes(length);
-                SlicedThread.yieldIfDue();
                 UpdateBatch batch = UpdateBatch.wrap(bytes);
                 batch.checkStructure(entry.toInterval());
                 counts = counts.addCounts(ContentCounts.ofBatch(batch));
@@ -157,7 +153,6 @@ public final class RangeFile {
                 flushBatch();
             }
             fromId = selection.nextId();
-            SlicedThread.yieldIfDue();
         }
     }
 

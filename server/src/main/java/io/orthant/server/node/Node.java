@@ -176,8 +176,12 @@ public final class Node implements AutoCloseable {
                 core.getQueries(),
                 core.getWrites(),
                 options.backupDirectory());
-        Importer importer = new Importer(environment, core.getWrites(), core.getTagOperations(), core.getAdmin());
-
+        Importer importer = new Importer(
+                environment,
+                core.getWrites(),
+                core.getTagOperations(),
+                core.getQueries().getBulkPacer(),
+                core.getAdmin());
         transport.listen(addresses.nodeBind());
         loop.execute(() -> {
             core.start();

@@ -128,16 +128,18 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
             ConsistentRead reader, ConsistentRead.Result read, int attemptCount) {
         ReadContext context = reader.context();
         List<Operand> missing = selectMissing(operands, read.jobResult());
-        // Only this job looks every operand up in every range. It gets half of the remaining time, so that ranges
-        // outside the interval cannot make the query fail (P4).
+        if (context.options().allowsUnknownTags()
+                && context.options().interval().equals(IdInterval.ALL)) {
+            return createAnswer(context, read, missing, read.jobResult());
+        }
+        // The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4).
         Job check = new Job(
                 Job.Kind.CHECK_TAGS,
                 missing.stream().map(Operand::toExpression).toList(),
                 missing.size(),
                 Job.NO_PIN,
                 null,
-                read.version().committedIds(),
-                context.options().clientId());
+                read.version().committedIds());
         long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
         return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
@@ -159,10 +161,11 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     private static CompletableFuture<Answer> createAnswer(
             ReadContext context, ConsistentRead.Result read, List<Operand> missing, JobResult check) {
         List<String> names = missing.stream().map(Operand::getName).toList();
-        if (missing.isEmpty() || context.options().allowsUnknownTags()) {
+        boolean isComplete = check.status() == JobResult.Status.COMPLETE;
+        if (missing.isEmpty() || (isComplete && context.options().allowsUnknownTags())) {
             return CompletableFuture.completedFuture(new Answer(read, List.of(), names));
         }
-        if (check.status() == JobResult.Status.COMPLETE) {
+        if (isComplete) {
             return rejectUnknown(context, missing);
         }
         // A query over all IDs has heard from every range, so it has no unverified tags.

@@ -70,14 +70,7 @@ final class PinnedAudience {
                     .rpc()
                     .sendUnhedgedRequest(
                             part.tile().nodeId(),
-                            new Request.SelectIds(
-                                    part.pinId(),
-                                    version,
-                                    expression,
-                                    fromId,
-                                    maxIdCount,
-                                    isSummary,
-                                    context.options().clientId()),
+                            new Request.SelectIds(part.pinId(), version, expression, fromId, maxIdCount, isSummary),
                             context.deadlineNanos(),
                             context.isAbandoned(),
                             unfinishedVersion != null || isSummarized,

@@ -14,7 +14,6 @@ import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.placement.ClusterView;
-import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
@@ -38,15 +37,7 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
             ClusterView view,
             RpcClient rpc,
             Dispatcher dispatcher,
-            Counter tagRetryCounter) {
-        /**
-         * Returns the account in which all exports of a client wait for their next step, while no timeout runs. Steps that have
-         * begun have accounts of their own, so they do not queue behind these.
-         */
-        Account getExportAccount(long clientId) {
-            return environment.workers().getScheduler().getSharedAccount(Workers.Priority.BULK, clientId);
-        }
-    }
+            Counter tagRetryCounter) {}
 
     long getNanoTime() {
         return services.environment().loop().getNanoTime();
@@ -64,13 +55,7 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
     CompletableFuture<JobResult> tryJob(Job job, IdInterval interval, Query.Mode mode) {
         CompletableFuture<JobResult> result = new CompletableFuture<>();
         services.dispatcher()
-                .submitQuery(new Query(
-                        job.withClientId(options.clientId()),
-                        Scope.of(interval),
-                        mode,
-                        deadlineNanos,
-                        isAbandoned,
-                        result::complete));
+                .submitQuery(new Query(job, Scope.of(interval), mode, deadlineNanos, isAbandoned, result::complete));
         return result;
     }
 
@@ -123,7 +108,7 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
 
     /** Returns an executor for CPU work that must stay off the loop. */
     Executor getBulkExecutor() {
-        return services.environment().workers().getScheduler().createAccount(Workers.Priority.BULK, options.clientId());
+        return task -> services.environment().workers().execute(Workers.Priority.BULK, task);
     }
 
     OrthantException createTimeout() {

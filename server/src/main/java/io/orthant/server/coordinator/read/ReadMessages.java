@@ -9,8 +9,7 @@ public final class ReadMessages {
             Message.Call.class,
             Message.Reply.class,
             Message.Cancel.class,
-            Message.Ping.class,
-            Message.Pong.class,
+            Message.StallNotice.class,
             Message.RenewPin.class,
             Message.ReleasePin.class);
 

@@ -10,15 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis limits the whole query; for an export, the wait for each range
  * @param ignoresRestoreFence lets a restore read the ranges that it has closed
  * @param version unless null, the query fails if one of its tags is newer than this
- * @param clientId the client that is charged for the query; 0 is the cluster itself
  */
 public record ReadOptions(
         IdInterval interval,
         boolean allowsUnknownTags,
         long timeoutMillis,
         boolean ignoresRestoreFence,
-        @Nullable ReadVersion version,
-        long clientId) {
+        @Nullable ReadVersion version) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
@@ -28,15 +26,11 @@ public record ReadOptions(
 
     public ReadOptions(
             IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
-        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null, 0);
+        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null);
     }
 
     public ReadOptions withVersion(@Nullable ReadVersion newVersion) {
-        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, clientId);
-    }
-
-    public ReadOptions withClientId(long newClientId) {
-        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newClientId);
+        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion);
     }
 
     long getTimeoutNanos() {

@@ -154,11 +154,7 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                 .rpc()
                 .sendUnhedgedRequest(
                         environment.nodeId(),
-                        new Request.CountTags(
-                                pinId,
-                                pass,
-                                groupByNode(environment.nodeId(), tiles),
-                                context.options().clientId()),
+                        new Request.CountTags(pinId, pass, groupByNode(environment.nodeId(), tiles)),
                         context.deadlineNanos(),
                         context.isAbandoned(),
                         true,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
+import io.orthant.server.coordinator.scatter.FailureDetector;
 import io.orthant.server.coordinator.write.WriteMessages.LeaderProbe;
 import io.orthant.server.coordinator.write.WriteMessages.LeaderProbeReply;
 import io.orthant.server.coordinator.write.WriteMessages.ReplicaReport;
@@ -49,7 +50,7 @@ final class LeaderLocator {
     private final EventLoop loop;
     private final Transport transport;
     private final ClusterView view;
-    private final PeerMonitor peers;
+    private final FailureDetector detector;
     private final Pacer probePacer;
 
     /** The latest search of each range that has had one, by first ID. */
@@ -57,17 +58,17 @@ final class LeaderLocator {
 
     private final Map<String, Set<IdInterval>> unsentProbes = new LinkedHashMap<>();
 
-    LeaderLocator(Environment environment, Transport transport, ClusterView view, PeerMonitor peers) {
+    LeaderLocator(Environment environment, Transport transport, ClusterView view, FailureDetector detector) {
         loop = environment.loop();
         probePacer = new Pacer(loop, Pacing.forLeaderProbes(environment.workers()), this::sendProbes);
         this.transport = transport;
         this.view = view;
-        this.peers = peers;
+        this.detector = detector;
     }
 
     void start() {
         transport.register(LeaderProbeReply.class, (nodeId, reply) -> {
-            peers.recordMessage(nodeId);
+            detector.recordReply(nodeId);
             learnReports(nodeId, reply.reports());
         });
     }

@@ -177,10 +177,9 @@ public final class QueryEndpoints {
     static ReadOptions getReadOptions(Request request) {
         Parameters parameters = request.getParameters();
         return new ReadOptions(
-                        parameters.getInterval(),
-                        parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
-                        request.getTimeout(DEFAULT_TIMEOUT).toMillis())
-                .withClientId(request.getClientId());
+                parameters.getInterval(),
+                parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
+                request.getTimeout(DEFAULT_TIMEOUT).toMillis());
     }
 
     private CompletableFuture<?> computeBreakdown(Parameters parameters, ReadOptions options) {

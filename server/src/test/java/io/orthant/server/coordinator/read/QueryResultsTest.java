@@ -16,9 +16,9 @@ import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
-import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
 import java.time.Duration;
@@ -201,7 +201,7 @@ class QueryResultsTest {
                 .isEqualTo(new CountResponse(1, List.of("b"), null));
         assertThat(simulation.awaitResult(
                         queries.count("a OR b OR c", new ReadOptions(firstRange.interval(), true, 100))))
-                .isEqualTo(new CountResponse(1, null, List.of("b")));
+                .isEqualTo(new CountResponse(1, List.of("b"), null));
 
         if (isKilled) {
             cluster.restartNode(faultyNodes.getFirst());
@@ -340,22 +340,8 @@ class QueryResultsTest {
                 .allSatisfy(count ->
                         assertThat(simulation.awaitResult(count).count()).isEqualTo(2));
         assertThat(callCount.get())
-                .as("a majority of each range, per batch of 128")
-                .isLessThanOrEqualTo(3 * 2 * RANGE_COUNT);
-    }
-
-    @Test
-    void clientWithTooManyCountsStillExportsAndBlocksNoOtherClient() {
-        addUsers("a", 1);
-        List<? extends CompletableFuture<?>> counts = IntStream.range(0, 3_000)
-                .mapToObj(_ -> queries.count("a", EVERYWHERE))
-                .toList();
-        CompletableFuture<?> otherCount = queries.count("a", EVERYWHERE.withClientId(1));
-        simulation
-                .awaitResult(queries.openExport("a", ExportFormat.TEXT, EVERYWHERE))
-                .close();
-        simulation.awaitResult(otherCount);
-        cluster.awaitError(counts.getLast(), ErrorCode.OVERLOADED);
+                .as("the voters of each range, per batch of 128")
+                .isLessThanOrEqualTo(3 * 3 * RANGE_COUNT);
     }
 
     @Test

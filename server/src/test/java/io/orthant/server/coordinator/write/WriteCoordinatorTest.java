@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -285,7 +286,7 @@ class WriteCoordinatorTest {
     }
 
     private void startCluster(long seed, boolean usesRelays) {
-        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? 1 : Integer.MAX_VALUE);
+        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? FanOut.ALWAYS_GRID : FanOut.DEFAULT);
         simulation = cluster.simulation;
         entry = cluster.coordinators.get("n8");
     }

@@ -12,7 +12,7 @@ import java.util.List;
  * @param leaderTerm the term that the evaluator leads, if it has applied an entry of that term; otherwise 0
  * @param values the values of the jobs, concatenated
  * @param missingOperands the words of a bit set over the jobs' concatenated operands: those that the version lacks
- *     or that were not looked up
+ *     and that no other range of the frame has shown to exist
  * @param digests one per job, or a single one that holds for all jobs
  * @param costNanos the worker time that it took, divided by the number of workers
  * @param restoreVersion see {@link RestoreVersions}

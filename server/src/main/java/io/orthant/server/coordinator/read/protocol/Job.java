@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param pinId unless {@link #NO_PIN}, evaluators keep the evaluated versions under this ID for later requests
  * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
  * @param committedIds ascending; a range that has only staged one of these operations reads its staged copies
- * @param clientId the client that every node charges for the work
  */
 public record Job(
         Kind kind,
@@ -20,8 +19,7 @@ public record Job(
         int operandCount,
         long pinId,
         @Nullable String listedPrefix,
-        List<Long> committedIds,
-        long clientId) {
+        List<Long> committedIds) {
     public static final long NO_PIN = 0;
 
     public enum Kind {
@@ -40,7 +38,7 @@ public record Job(
     }
 
     public Job(Kind kind, List<String> arguments, int operandCount, long pinId) {
-        this(kind, arguments, operandCount, pinId, null, List.of(), 0);
+        this(kind, arguments, operandCount, pinId, null, List.of());
     }
 
     public int getValueCount() {
@@ -58,14 +56,10 @@ public record Job(
     }
 
     public Job withListedPrefix(String prefix) {
-        return new Job(kind, arguments, operandCount, pinId, prefix, committedIds, clientId);
+        return new Job(kind, arguments, operandCount, pinId, prefix, committedIds);
     }
 
     public Job forAttempt(long newPinId, List<Long> newCommittedIds) {
-        return new Job(kind, arguments, operandCount, newPinId, listedPrefix, newCommittedIds, clientId);
-    }
-
-    public Job withClientId(long newClientId) {
-        return new Job(kind, arguments, operandCount, pinId, listedPrefix, committedIds, newClientId);
+        return new Job(kind, arguments, operandCount, newPinId, listedPrefix, newCommittedIds);
     }
 }

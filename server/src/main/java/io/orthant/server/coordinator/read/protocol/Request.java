@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.quorum.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,10 @@ public sealed interface Request {
      *
      * @param bounds a range is evaluated inside these bounds, whatever the bounds of its target
      * @param targets in ascending order
+     * @param sharedJobCount the number of cheap counts in the batch, also if this node only attests for them
      */
-    record Frame(List<Job> jobs, IdInterval bounds, boolean isBulk, List<Target> targets) implements Request {}
+    record Frame(List<Job> jobs, IdInterval bounds, boolean isBulk, List<Target> targets, int sharedJobCount)
+            implements Request {}
 
     /**
      * A range as the coordinator knows it; the node sends a route if it knows otherwise.
@@ -25,35 +28,20 @@ public sealed interface Request {
     /**
      * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
      *
-     * @param width the number of delegates over which the sender assumes that requests for this scope are spread
+     * @param isRoot whether the receiver delegates the slices of {@code scope} in turn, instead of asking the replicas
      */
-    record Delegate(List<Job> jobs, Scope scope, DelegateRole role, int width) implements Request {}
-
-    enum DelegateRole {
-        /** May delegate slices of the scope in turn. */
-        ROOT,
-        /** Asks the replicas, and returns sums. */
-        AGGREGATOR,
-        /** Asks the replicas at low priority, and also returns the result of each range. */
-        BULK_AGGREGATOR
-    }
+    record Delegate(List<Job> jobs, Scope scope, Query.Mode mode, boolean isRoot) implements Request {}
 
     /** Asks for the first IDs of {@code expression} at or above {@code fromId} in a pinned version. */
     record SelectIds(
-            long pinId,
-            PinnedVersion version,
-            String expression,
-            long fromId,
-            int maxIdCount,
-            boolean isSummary,
-            long clientId)
+            long pinId, PinnedVersion version, String expression, long fromId, int maxIdCount, boolean isSummary)
             implements Request {}
 
     /**
      * Asks for the sum of tag counts over pinned versions. The receiver evaluates the first share, and is the root of a
      * reduction tree over the others.
      */
-    record CountTags(long pinId, TagQuery query, List<Share> shares, long clientId) implements Request {}
+    record CountTags(long pinId, TagQuery query, List<Share> shares) implements Request {}
 
     /** The pinned versions on one node. */
     record Share(String nodeId, List<PinnedVersion> versions) {}

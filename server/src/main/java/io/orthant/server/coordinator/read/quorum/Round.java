@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Collects fresh evaluations of one batch until they tile its scope.
@@ -36,26 +34,18 @@ final class Round {
     /** The longest wait between passes while ranges back off or wait for their majority. */
     private static final long REPAIR_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** Rounds that miss the latency target are logged at debug level, with the times of their requests. */
-    private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    private static final Logger LOG = LoggerFactory.getLogger(Round.class);
-
     private static final class FrameDraft {
         final List<Request.Target> targets = new ArrayList<>();
         final List<RangeRead> reads = new ArrayList<>();
         boolean hasEvaluator;
     }
 
-    private record Assignment(
-            RangeRead read, IdInterval piece, @Nullable String evaluatorNodeId) {}
+    private record Piece(RangeRead read, IdInterval interval) {}
 
     private final QuorumReader reader;
     private final Batch batch;
-    private final Runnable stallListener;
     private final Tiling tiling;
-    private final HedgePolicy.Attempts attempts;
-    private final NodeBacklogs.Reservation reservation;
+    private final Hop.Attempts attempts;
     private final Evidence evidence = new Evidence();
     private final Map<Long, RangeRead> readsByRangeId = new HashMap<>();
 
@@ -63,19 +53,16 @@ final class Round {
     private final Map<Long, List<Tile>> candidatesByRangeId = new HashMap<>();
 
     private final Map<String, List<Tile>> candidatesByVoterNodeId = new HashMap<>();
-    private final long startNanos;
+
     private long nextPassNanos = Long.MAX_VALUE;
     private long lastPassNanos = -1;
     private boolean isFinished;
 
-    Round(QuorumReader reader, Batch batch, Runnable stallListener) {
+    Round(QuorumReader reader, Batch batch) {
         this.reader = reader;
-        this.stallListener = stallListener;
         this.batch = batch;
-        startNanos = reader.loop.getNanoTime();
-        reservation = reader.backlogs.createReservation(batch.getJobs().size(), startNanos);
         tiling = new Tiling(batch.getScope());
-        attempts = reader.hedgePolicy.createAttempts(batch);
+        attempts = reader.hop.createAttempts(batch);
     }
 
     /** Returns the number of frames sent. */
@@ -106,87 +93,68 @@ final class Round {
     }
 
     private void repairGaps() {
-        batch.releaseSlot();
         lastPassNanos = reader.ticker.getObservedNanos();
         nextPassNanos = lastPassNanos + REPAIR_PERIOD_NANOS;
         planFrames();
     }
 
     private void planFrames() {
-        List<Assignment> assignments = new ArrayList<>();
-        List<IdInterval> unavailable = new ArrayList<>();
-        int pieceCount = 0;
-        boolean isStalled = false;
-        long now = reader.loop.getNanoTime();
-        long toleratedSilenceNanos =
-                ReplicaHedgeRule.getToleratedSilenceNanos(batch, reader.hedgePolicy.getTypicalNanos());
-        for (IdInterval gap : tiling.getGaps()) {
-            for (Route route : reader.view.getRoutes(gap)) {
-                pieceCount++;
-                RangeRead read =
-                        readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
-                read.setRoute(route);
-                IdInterval piece = route.getInterval().intersect(gap);
-                isStalled = isStalled || read.isStalled();
-                if (read.hasLostMajority()) {
-                    unavailable.add(piece);
-                }
-                if (!read.isBackingOff()) {
-                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), toleratedSilenceNanos, now);
-                    assignments.add(new Assignment(read, piece, evaluator));
-                }
-            }
-        }
-        if (pieceCount > 0 && unavailable.size() == pieceCount) {
-            finish(JobResult.Status.UNAVAILABLE, unavailable);
+        EvaluatorChoice choice = reader.createChoice();
+        List<Piece> pieces = listMissingPieces();
+        if (!pieces.isEmpty() && pieces.stream().allMatch(piece -> piece.read().hasLostMajority(choice))) {
+            finish(
+                    JobResult.Status.UNAVAILABLE,
+                    pieces.stream().map(Piece::interval).toList());
             return;
         }
-        if (isStalled) {
-            stallListener.run();
+        if (pieces.stream().anyMatch(piece -> piece.read().isStalled(choice))) {
+            batch.reportStall();
         }
-        if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
-            if (lastPassNanos < 0) {
-                reserveRanges(assignments, startNanos);
-                divertFromBusyNodes(assignments);
-            } else {
-                reserveRanges(assignments, now);
-            }
-        }
-        // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
+        pieces.removeIf(piece -> piece.read().isBackingOff());
+        List<@Nullable String> evaluators = chooseEvaluators(pieces, choice);
         Map<String, FrameDraft> drafts = new LinkedHashMap<>();
-        for (Assignment assignment : assignments) {
-            if (assignment.evaluatorNodeId() != null) {
-                drafts.computeIfAbsent(assignment.evaluatorNodeId(), _ -> new FrameDraft());
-            }
-        }
-        for (Assignment assignment : assignments) {
-            addTargets(assignment, drafts);
+        for (int index = 0; index < pieces.size(); index++) {
+            addTargets(pieces.get(index), evaluators.get(index), choice, drafts);
         }
         drafts.forEach(this::sendFrame);
     }
 
-    private void divertFromBusyNodes(List<Assignment> assignments) {
-        assignments.replaceAll(usual -> usual.evaluatorNodeId() == null
-                ? usual
-                : new Assignment(
-                        usual.read(),
-                        usual.piece(),
-                        reservation.divertRange(usual.read().getRoute(), usual.evaluatorNodeId())));
-    }
-
-    private void reserveRanges(List<Assignment> assignments, long now) {
-        for (Assignment assignment : assignments) {
-            if (assignment.evaluatorNodeId() != null) {
-                reservation.addRange(assignment.read().getRoute(), assignment.evaluatorNodeId(), now);
+    /** Returns the gaps of the tiling, cut at the bounds of the current routes. */
+    private List<Piece> listMissingPieces() {
+        List<Piece> pieces = new ArrayList<>();
+        for (IdInterval gap : tiling.getGaps()) {
+            for (Route route : reader.view.getRoutes(gap)) {
+                RangeRead read =
+                        readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
+                read.setRoute(route);
+                pieces.add(new Piece(read, route.getInterval().intersect(gap)));
             }
         }
+        return pieces;
     }
 
-    private void addTargets(Assignment assignment, Map<String, FrameDraft> drafts) {
-        RangeRead read = assignment.read();
+    private List<@Nullable String> chooseEvaluators(List<Piece> pieces, EvaluatorChoice choice) {
+        List<Route> newRoutes = pieces.stream()
+                .filter(piece -> !piece.read().isRetry())
+                .map(piece -> piece.read().getRoute())
+                .toList();
+        Iterator<String> firstEvaluators = choice.assignRanges(newRoutes).iterator();
+        List<@Nullable String> evaluators = new ArrayList<>(pieces.size());
+        for (Piece piece : pieces) {
+            RangeRead read = piece.read();
+            evaluators.add(
+                    read.isRetry()
+                            ? read.chooseNextEvaluator(!getCandidates(read).isEmpty(), choice)
+                            : firstEvaluators.next());
+        }
+        return evaluators;
+    }
+
+    private void addTargets(
+            Piece piece, @Nullable String evaluator, EvaluatorChoice choice, Map<String, FrameDraft> drafts) {
+        RangeRead read = piece.read();
         Route route = read.getRoute();
-        String evaluator = assignment.evaluatorNodeId();
-        List<String> nodeIds = read.chooseAttesters(drafts.keySet(), getCandidates(read));
+        List<String> nodeIds = read.chooseAttesters(getCandidates(read), choice);
         if (evaluator != null && !nodeIds.contains(evaluator)) {
             nodeIds.add(evaluator);
         }
@@ -196,7 +164,7 @@ final class Round {
             draft.hasEvaluator |= isEvaluator;
             draft.reads.add(read);
             draft.targets.add(new Request.Target(
-                    assignment.piece(),
+                    piece.interval(),
                     route.descriptor().getGeneration(),
                     isEvaluator,
                     nodeId.equals(route.leaderNodeId()),
@@ -212,8 +180,11 @@ final class Round {
                 draft.hasEvaluator ? batch.getJobs() : List.of(),
                 batch.getScope().getBounds(),
                 batch.getMode().isBulk(),
-                draft.targets);
-        HedgePolicy.Attempt attempt = attempts.sendRequest(
+                draft.targets,
+                batch.getMode() == Query.Mode.SHARED && lastPassNanos < 0
+                        ? batch.getJobs().size()
+                        : 0);
+        Hop.Attempt attempt = attempts.sendRequest(
                 nodeId, frame, draft.hasEvaluator, response -> handleResponse(nodeId, draft, response));
         for (int index = 0; index < draft.reads.size(); index++) {
             draft.reads.get(index).addAttempt(attempt, draft.targets.get(index).isEvaluator());
@@ -221,15 +192,8 @@ final class Round {
     }
 
     private void handleResponse(String nodeId, FrameDraft draft, Response response) {
-        if (draft.hasEvaluator) {
-            reservation.releaseShare(nodeId);
-        }
         if (response instanceof Response.FrameResult result) {
-            if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
-                reservation.recordCosts(nodeId, result.evaluations(), reader.loop.getNanoTime());
-            }
             evidence.addReply(nodeId, result.attestations());
-            reader.balancer.recordResult(nodeId, result);
             for (Route route : result.routes()) {
                 reader.view.learnRoute(route.descriptor(), route.leaderNodeId());
             }
@@ -237,6 +201,7 @@ final class Round {
                 acceptIfFresh(candidate);
             }
             for (Evaluation evaluation : result.evaluations()) {
+                reader.followerCounter.increment(evaluation.leaderTerm() == 0 ? 1 : 0);
                 Tile tile = new Tile(nodeId, evaluation);
                 if (!acceptIfFresh(tile)) {
                     addCandidate(tile);
@@ -270,9 +235,6 @@ final class Round {
     private boolean acceptIfFresh(Tile tile) {
         if (!ReadRules.isFresh(tile.evaluation(), evidence)) {
             return false;
-        }
-        if (lastPassNanos >= 0 && tile.evaluation().leaderTerm() == 0 && tiling.overlapsGap(tile.getInterval())) {
-            reader.fallbackEvaluators.put(tile.evaluation().descriptor().getRangeId(), tile.nodeId());
         }
         tiling.addTile(tile);
         return true;
@@ -312,15 +274,6 @@ final class Round {
 
     private void finish(JobResult.Status status, List<IdInterval> unavailable) {
         isFinished = true;
-        reservation.releaseAll();
-        long elapsedNanos = reader.loop.getNanoTime() - startNanos;
-        if (elapsedNanos > SLOW_ROUND_NANOS) {
-            LOG.debug(
-                    "A round of {} jobs took {} ms: {}",
-                    batch.getJobs().size(),
-                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-                    attempts);
-        }
         attempts.cancelAll(status == JobResult.Status.COMPLETE);
         int valueCount = 0;
         for (Job job : batch.getJobs()) {

@@ -21,6 +21,7 @@ public final class RpcServer {
         private final CallKey key;
         private final long deadlineNanos;
         private volatile boolean isCancelled;
+        private boolean isStalled;
 
         private ActiveCall(CallKey key, long deadlineNanos) {
             this.key = key;
@@ -38,8 +39,10 @@ public final class RpcServer {
 
         /** Advises the sender to ask another node too. The call stays open. */
         public void sendStallNotice() {
-            transport.send(
-                    key.senderNodeId(), Transport.Lane.INTERACTIVE, Message.Reply.createStallNotice(key.callId()));
+            if (!isStalled) {
+                isStalled = true;
+                transport.send(key.senderNodeId(), Transport.Lane.INTERACTIVE, new Message.StallNotice(key.callId()));
+            }
         }
 
         public void respond(Response response) {

@@ -1,2 +1,2 @@
-/** Requests with retransmission and cancellation over the lossy transport, and the detection of failed and slow nodes. */
+/** Requests with retransmission and cancellation over the lossy transport. */
 package io.orthant.server.coordinator.read.rpc;

@@ -25,15 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class CompiledJobs {
     private record CachedDigests(TagVersions versions, List<OperationDigest> digests) {}
 
+    private record FoundOperands(TagVersions versions, long restoreVersion, boolean[] isFoundByOperand) {}
+
     private final List<CompiledJob> jobs = new ArrayList<>();
     private final List<Plan> countPlans = new ArrayList<>();
     private final int valueCount;
 
-    /**
-     * An operand that one range of the frame knows is not looked up in the others; if that evaluation is not accepted, a
-     * {@code CHECK_TAGS} job follows. Workers race on this array, which costs at most a lookup.
-     */
-    private final boolean[] isFoundByOperand;
+    private final int operandCount;
+    private volatile @Nullable FoundOperands foundOperands;
 
     private final boolean readsStagedCopies;
 
@@ -43,20 +42,20 @@ final class CompiledJobs {
     /** The coordinator has validated the expressions. */
     CompiledJobs(List<Job> sourceJobs, PlanCache cache) {
         int totalValueCount = 0;
-        int operandCount = 0;
+        int totalOperandCount = 0;
         for (Job job : sourceJobs) {
             CompiledJob compiled = cache.compileJob(job);
             if (compiled.sharesPass()) {
                 countPlans.addAll(compiled.plans());
             }
             jobs.add(compiled);
-            operandCount += job.operandCount();
+            totalOperandCount += job.operandCount();
             totalValueCount += job.getValueCount();
         }
         readsStagedCopies =
                 sourceJobs.stream().anyMatch(job -> !job.committedIds().isEmpty());
         valueCount = totalValueCount;
-        isFoundByOperand = new boolean[operandCount];
+        operandCount = totalOperandCount;
     }
 
     /** Returns the plans of the counts that the caller evaluates together with those of other frames. */
@@ -95,6 +94,7 @@ final class CompiledJobs {
         Map<List<Long>, ReadView> stagedViews = readsStagedCopies ? createStagedViews(task, view) : Map.of();
         long[] values = new long[valueCount];
         BitSet missingOperands = new BitSet();
+        boolean[] isFoundByOperand = getFoundOperands(view);
         List<String> tagNames = List.of();
         int countIndex = countOffset;
         int valueIndex = 0;
@@ -138,9 +138,7 @@ final class CompiledJobs {
             }
             valueIndex += compiled.job().getValueCount();
             for (Operand operand : compiled.getCheckedOperands()) {
-                boolean isSkipped =
-                        isFoundByOperand[operandIndex] && compiled.job().kind() != Job.Kind.CHECK_TAGS;
-                if (!isSkipped && operand.existsIn(version)) {
+                if (isFoundByOperand[operandIndex] || operand.existsIn(version)) {
                     isFoundByOperand[operandIndex] = true;
                 } else {
                     missingOperands.set(operandIndex);
@@ -159,6 +157,23 @@ final class CompiledJobs {
                 computeDigests(view, stagedViews),
                 costPerPlanNanos * countPlans.size(),
                 RestoreVersions.readVersion(view.metadata()));
+    }
+
+    /**
+     * Only a drop or a restore removes a tag. So a tag that one range knows also exists for the ranges that have applied the
+     * same operations and restore, and they skip the lookup. Workers race on the array, which costs at most a lookup.
+     */
+    private boolean[] getFoundOperands(ReadView view) {
+        long restoreVersion = RestoreVersions.readVersion(view.metadata());
+        FoundOperands found = foundOperands;
+        if (found == null
+                || readsStagedCopies
+                || found.restoreVersion != restoreVersion
+                || !hasSameOperations(found.versions, view.tagVersions())) {
+            found = new FoundOperands(view.tagVersions(), restoreVersion, new boolean[operandCount]);
+            foundOperands = found;
+        }
+        return found.isFoundByOperand;
     }
 
     /** Returns one view for each distinct list of committed IDs, since creating one copies the staged tags. */

@@ -4,8 +4,8 @@ import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
-import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.QueryScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,7 +27,7 @@ final class FrameWork {
 
     private final List<Job> jobs;
     private final RpcServer.ActiveCall call;
-    private final Account account;
+    private final QueryScheduler.Account account;
     private final EventLoop loop;
     private final PlanCache planCache;
     private final Consumer<List<Evaluation>> callback;
@@ -38,7 +38,7 @@ final class FrameWork {
     FrameWork(
             Request.Frame frame,
             RpcServer.ActiveCall call,
-            Account account,
+            QueryScheduler.Account account,
             int rangeCount,
             EventLoop loop,
             PlanCache planCache,
@@ -57,7 +57,7 @@ final class FrameWork {
         return call.isAbandoned();
     }
 
-    Account getAccount() {
+    QueryScheduler.Account getAccount() {
         return account;
     }
 

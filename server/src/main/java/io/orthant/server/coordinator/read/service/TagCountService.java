@@ -6,9 +6,8 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
-import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.Scheduler;
+import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -25,8 +24,7 @@ public final class TagCountService {
     /** Each range in progress holds its audience and a count for every tag (I8). */
     private static final int MAX_PARALLEL_RANGES = 4;
 
-    /** One client gets two of them. */
-    private static final int MAX_WIDE_EVALUATIONS = 3;
+    private static final int MAX_WIDE_EVALUATIONS = 2;
 
     /** A query for at most this many tags needs little memory, and does not queue behind wide ones. */
     public static final int MAX_NARROW_TAG_COUNT = 2_048;
@@ -34,14 +32,14 @@ public final class TagCountService {
     private final Environment environment;
     private final PinTable pins;
     private final RpcClient rpc;
-    private final Scheduler scheduler;
+    private final QueryScheduler scheduler;
     private final AsyncSemaphore wideEvaluations;
 
     public TagCountService(Environment environment, PinTable pins, RpcClient rpc) {
         this.environment = environment;
         this.pins = pins;
         this.rpc = rpc;
-        scheduler = environment.workers().getScheduler();
+        scheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
         wideEvaluations = new AsyncSemaphore(environment.loop(), MAX_WIDE_EVALUATIONS);
     }
 
@@ -51,8 +49,7 @@ public final class TagCountService {
             reduction.start(() -> {});
         } else {
             // The permit covers only local work: holding it while waiting for other nodes could deadlock.
-            wideEvaluations.acquirePermit(
-                    request.clientId(), () -> reduction.start(() -> wideEvaluations.releasePermit(request.clientId())));
+            wideEvaluations.acquirePermit(() -> reduction.start(wideEvaluations::releasePermit));
         }
     }
 
@@ -62,7 +59,7 @@ public final class TagCountService {
         private final Request.TagQuery query;
         private final RpcServer.ActiveCall call;
         private final ArrayDeque<PinnedVersion> waitingVersions;
-        private final Account account;
+        private final QueryScheduler.Account account = scheduler.createAccount();
         private Response.TagTotals totals = TagTotalsBuilder.EMPTY;
         private Runnable permitReleaser = () -> {};
         private int pendingInputCount;
@@ -73,7 +70,6 @@ public final class TagCountService {
             this.request = request;
             this.call = call;
             query = request.query();
-            account = scheduler.createAccount(Workers.Priority.BULK, request.clientId());
             waitingVersions = new ArrayDeque<>(request.shares().getFirst().versions());
         }
 
@@ -89,7 +85,7 @@ public final class TagCountService {
                 pendingInputCount++;
                 rpc.sendUnhedgedRequest(
                         subtree.getFirst().nodeId(),
-                        new Request.CountTags(request.pinId(), query, subtree, request.clientId()),
+                        new Request.CountTags(request.pinId(), query, subtree),
                         call.getDeadlineNanos(),
                         this::isAbandoned,
                         false,
@@ -104,7 +100,7 @@ public final class TagCountService {
 
         private void addSubtree(Response response) {
             if (response instanceof Response.TagTotals subtotals) {
-                account.execute(() -> {
+                environment.workers().execute(Workers.Priority.BULK, () -> {
                     addTotals(subtotals);
                     environment.loop().execute(this::finishInput);
                 });
@@ -124,12 +120,7 @@ public final class TagCountService {
                 }
                 activeRangeCount++;
                 account.submitTask(new TagCountTask(
-                        environment.metrics(),
-                        query,
-                        version.retain(),
-                        key.interval(),
-                        this::isAbandoned,
-                        this::finishRange));
+                        query, version.retain(), key.interval(), this::isAbandoned, this::finishRange));
             }
             if (activeRangeCount == 0) {
                 permitReleaser.run();
