@@ -247,9 +247,17 @@ paths:
       summary: Stream bulk data in, gzipped or not
       x-role: write
       parameters:
-        - { name: format, in: query, required: true, schema: { enum: [csv, ids, roaring32, roaring64, bundle] } }
+        - { name: format, in: query, required: true, schema: { enum: [csv, parts, ids, roaring32, roaring64, bundle] } }
         - { name: tag, in: query, schema: { $ref: "#/components/schemas/Tag" } }
         - { name: mode, in: query, schema: { enum: [add, replace], default: add } }
+        - name: id_column
+          in: query
+          description: The column of a table that holds the user IDs.
+          schema: { type: string, default: user_id }
+        - name: tag_columns
+          in: query
+          description: Comma-separated columns of a table. Each of their values becomes the tag `column:value`.
+          schema: { type: string }
         - name: allow_empty
           in: query
           description: Lets `mode=replace` accept an input that adds no user, and empty the tag.

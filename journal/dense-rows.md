@@ -16,7 +16,7 @@ under a 16-way tree, followed by appended IDs in a hash table. A renumbering sor
 | Search of the base | A static 16-way tree, descended by 128 IDs together: 105 to 127 ns per cold look-up in a prototype with 2^26 users | Binary search, 620 ns in that prototype. One hash table for all IDs was not built: by calculation 13 to 16 bytes per ID, and no order for exports |
 | Search in a node | Six scalar comparisons without a branch | The prototype used the Vector API, which is slow until compiled. The two were not timed against each other |
 | Scope of the identity | Per chunk | Per range, not built: one outlier, or chunks that arrive out of order, would break it |
-| When a chunk becomes direct | A guess when one update adds 1,024 IDs or continues a dense chunk; a renumbering keeps it from 5/6 occupancy on | Only at a renumbering, not built: a first load of dense IDs would go through the hash table |
+| When a chunk becomes direct | A guess when one update adds 1,024 IDs or continues a dense chunk; a renumbering keeps it from 1/4 occupancy on ([first 5/6](resident-copy.md#the-first-attempt)) | Only at a renumbering, not built: a first load of dense IDs would go through the hash table |
 | A reader holds a version | Forks share the appended IDs and ignore those past their count | Copying the table per fork |
 | A deleted user returns | A new appended row, so that cold tags need no edit | Clearing the row in every tag |
 | Strings in a batch | Inside the chunk blocks of `IdSet`, with their positions. Routing, staging and paging stay unchanged, and only the entry node hashes | One table of strings per batch, not built. It would shrink bulk loads, which now log about 13 bytes plus the string per pair |

@@ -1,36 +1,96 @@
 # One resident copy of each tag
 
-**Status: built, not proven.** A node with a small heap dies during large imports, and the comparison with the layered design on
-`local` has not been run. See [Open work](#open-work).
-
 ## Problem
 
 Commit 9f7d320 keeps a tag in up to five places: a base file, a delta file, two heap deltas and a cache of their merge. That takes 3.6
 resident bytes per pair, counts read mapped pages unverified, and three classes each apply edits.
 
-## Measurements
+## The first attempt
 
-| | Layers (9f7d320) | Prototype | This design |
-|---|---|---|---|
-| Resident bytes per pair | 3.62 | 1.95 | 1.88 |
-| Applying a streamed pair, ns | 390 to 450 | 130 to 150 | 665; 2,400 to 3,600 |
-| Applying a pair of the first load, ns | not measured | not measured | 26; 112 |
+Commit be5acc9 replaced the storage, and commit 61326fa removed it again: it converts a data directory for good, and it failed tests.
+A prototype had taken 1.95 bytes per pair and 130 to 150 ns to apply one, against the layers' 3.62 bytes and 390 to 450 ns. The real code
+took 665 ns or more, since the prototype had no name look-up, dictionary or edit log. It also lost on latency, alternating with 9f7d320 in
+the command below with `--users 33554432`:
 
-The columns are not one experiment. The first two are thread CPU time from one interleaved run, and the prototype had no name look-up,
-dictionary or edit log. The third is wall time from `benchmarks/peers`: first its test (262,144 users, a cold JVM, a busy machine), then
-a larger run on an oversubscribed machine, which also gave the bytes. A node under load adds fragmentation and copies to those bytes.
-Updates were expected to become cheaper, and no figure shows that yet.
-
-One run of real processes at commit 6d808bd, on a shared machine, with `bench local --nodes 3 --users 2097152 --heap 2g --warm-up 8
---duration 10,10 --counts-per-second 200,300 --updates-per-second 50000`:
-
-| Counts/s | Count p50 / p99, ms | Update p50 / p99, ms |
+| | Layers (9f7d320) | First attempt |
 |---|---|---|
-| 200 | 2.3 / 19.8 | 19.7 / 591 |
-| 300 | 1.4 / 5.3 | 11.8 / 25.4 |
+| First load, s | 40.0, 43.9, 38.9 | 24.9, 21.4, 21.2 |
+| Count p50 at 1,000/s, ms | 5.7, 5.6, 5.7 | 6.7, 7.4, 7.0 |
+| Count p99, ms | 22, 20, 56 | 54, 50, 31 |
+| Update p99, ms | 108, 147, 264 | 759, 135, 486 |
+| Counts/s in overload | 3,188, 3,199, 3,116 | 3,419, 3,501, 3,839 |
+| Resident bytes per loaded pair | not measured | 2.25, 2.28, 2.25 |
 
-It loaded 107 million pairs in 3.5 s. None of 9,091 answers and 60,000 tag sizes was wrong. The cause of the 591 ms is unknown; the
-3 loaded ranges had just split into 12.
+| Failure | Cause | Change |
+|---|---|---|
+| A node with 256 MiB of heap stopped in an import of one tag over 570 million IDs | Checkpoints, splits, switches and cold loads put a whole tag on the heap, twice. A renumbering added 4 bytes per row | `RowSet` reads 64 tiles at a time, the files store those parts, and the renumbering's table is native |
+| One such run counted 168 million users, not 250 million | No acknowledged write was lost. In a repeat, which counted 26 million, the import had ended with a connection reset. The test took that for the parse error it expects | None |
+| A range of half-dense IDs split | A chunk under 5/6 full was listed, at 8.6 bytes per user, although its one tag took 0.25 | The threshold is 1/4. Counts on such IDs read up to four times the dense bytes, as in 9f7d320 |
+| `SegmentDamageTest` once saw no quarantine in 60 s | Not found. Eight repeats passed in 4 to 7 s, and one beside two busy processes per core in 24 s. The guess is a starved background thread | None |
+
+## Cheaper updates
+
+Two JFR profiles of one node under `bench local --nodes 3 --users 16777216 --updates-per-second 167000`, on a shared machine. The
+figures are samples per 100 samples of the count evaluation, which did not change.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| Looking up names, a chain of four cache misses | 32 names pass each step together | 11 | 4 |
+| Editing tags | A full block of runs grows instead of being encoded again, which took 8 | 21 | 9 |
+| All of applying | Also a prefetch of block headers | 41 | 25 |
+
+Two more changes were not measured by themselves. A worker frees a checkpoint's version, not the event loop. An entry waits 2 ms for
+running counts instead of 20, because rule F refuses the counts of a lagging follower.
+Wrong guesses: encoding the batch again in rows takes 4, and the checks of operation IDs and restore versions per range do not show.
+
+## Both designs on `local`
+
+Alternately, on 32 cores of an AMD EPYC that ran nothing else. No answer was wrong.
+
+```sh
+bin/orthant bench local --data-dir /tmp/b --heap 2g --secure --import-threads 16 \
+    --warm-up 10 --duration 20,10 --counts-per-second 1000,6000
+```
+
+| | Layers (9f7d320) | Resident copy (3712a48) |
+|---|---|---|
+| First load, s | 66.9, 60.8, 57.5 | 43.8, 46.1, 49.0 |
+| Count p50 at 1,000/s, ms | 44, 48, 33 | 33, 26, 22 |
+| Count p99, ms | 539, 155, 124 | 108, 128, 141 |
+| Update p99, ms | 285, 282, 348 | 167, 252, 817 |
+| Cores of the nodes | 25.8, 25.9, 24.7 | 24.4, 23.8, 24.3 |
+| Counts/s in overload | 1,734, 1,809, 1,687 | 1,929, 1,957, 1,761 |
+| Update p99 in overload, ms | 268, 242, 331 | 313, 387, 598 |
+| Resident bytes per loaded pair and replica | not measured here | 2.12, 2.09, 2.09 |
+
+The medians of count p99 and throughput are better, by 17% and 11%, but the ranges overlap. Updates wait longer in an overload, and the
+817 ms are unexplained. The resident copy stays for its memory and its verified reads.
+
+## Other measurements
+
+Real processes at commit 3712a48 on a shared machine, once each unless stated.
+
+**Writes.** One node with 2^22 users took 167,000 updates/s for 480 s, with 8 compactions of its 6 ranges in each case. The figures are the growth of
+`/proc/PID/io` per updated pair. `write_bytes` counts a whole page for each fsync, and each deletion was one request. The answers of the run
+with deletions are unchecked, since the checker does not know of them.
+
+| Beside the updates | `wchar` | `write_bytes` |
+|---|---|---|
+| Nothing | 22 | 24 |
+| 100 deletions a second | 23 | 29 |
+| One drop a second | 22 | 24 |
+
+**Fragmentation.** Those runs grew the used memory from 413 to about 530 MB, and the reserved memory from about 460 to 681, 752 and 631 MB.
+So after the data grows by a quarter without a renumbering, 20 to 41% is free space between blocks. Nothing moves blocks together yet.
+
+**Migration.** Three nodes of 9f7d320 with 216 million pairs were killed twice during the conversion. The third start served after 12 s.
+The sizes of all tags and of `ALL` matched, as they did after restoring the release's backup. On a heap of 256 MiB, tags of up to 20 million
+users converted to identical exports.
+
+**Start.** One node with 5.3 GB of files served after 10.0, 9.8 and 10.0 s, with 6.5 GB resident. It had 32 cores and a warm page cache.
+
+**More data than memory.** See [the figures](../docs/performance.md#more-data-than-memory). A listing with sizes loads each tag in each range,
+so its pages exceed the default timeout. Storing each cold tag's size would not suffice, since it takes edits without being read.
 
 ## Decisions
 
@@ -39,7 +99,7 @@ The rejected options were rejected on estimates; none was built.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | How a reader gets one version | Reference counts on versions, directory pages and blocks. The writer copies what is shared | A reader-writer lock: an import would block counts, and long readers need a second mechanism. Epochs: a split shares blocks between two writers |
-| When to edit in place | Small entries wait up to 20 ms for running counts, then copy. The wait affects only speed | Always copying: an entry touches tens of bitsets of 128 KiB |
+| When to edit in place | Small entries wait up to 2 ms for running counts, then copy. The wait affects only speed | Always copying: an entry touches tens of bitsets of 128 KiB |
 | What a long reader holds | Only the tags that it reads | The whole version: 300 exports would each keep their own copy of most bitsets |
 | The directory | Native pages of 32 entries of 64 bytes | Heap objects: about 1 GB per node at 600,000 tags |
 | The tail of a list | Up to 9 adds; removes apply at once | Removes in the tail: a union could no longer write a list straight into a shared bitset |
@@ -55,24 +115,9 @@ from real threads during edits, checkpoints and evictions. 1,000 simulator seeds
 
 ## Open work
 
-Failing at commit d208913:
-
-| Test | Symptom |
-|---|---|
-| `ImportTest` | A node with a heap of 256 MiB dies during imports of one tag over 200 to 570 million IDs. Not diagnosed. The suspect is `RangeContent.readRows`, which puts a whole tag on the heap, twice over, for checkpoints, switches, splits and cold loads; it should yield one tile at a time |
-| `ControllerTest.logReplayAfterARestartOfAllNodesSplitsNothing` | The range splits before the restart. Not diagnosed |
-| `SegmentDamageTest` | In one of two runs, the damaged file was not quarantined within 60 s |
-
-Not measured: count p99, throughput and first load against 9f7d320; resident bytes on a loaded node; data of four times a node's memory;
-`many-tags` and `many-users`; a breakdown after 100,000 deletions.
-
-Not tested directly: `ResidentBudget`, the wait for leases in `Applier`, dropping pins when memory is exhausted, and leaks of references in the server.
-
-Known gaps:
-
-- `UpdateBatch` is encoded a second time in rows, and each name is hashed per range. Profile both first.
-- `DeltaBudget` counts only the edit log. Tags that must be saved whole cannot be evicted, and nothing slows the writes that create them.
-- The tiles of `NewUsers` take 8 KiB of heap each, however few bytes of an entry name them.
-- `Node.close` does not free the native heap.
-- The estimate of `SaveCost` was derived from the heap deltas.
+- Some heap use still grows with a range, by one bit per row: the audience of a breakdown, the trial of a save, the mask of an
+  interval, and the tiles with deleted users. `SaveCost` limits only its own trial now.
+- Not tested directly: `ResidentBudget`, the wait for leases in `Applier`, and dropping pins when memory is exhausted.
+- `Node.close` leaves the native heap to the end of the process, since a backup thread may still read it.
+- A digest hashes each member, which took 5% of a node's samples in a profile that contained one.
 - Simulated budgets are 0 or unlimited. Tag indexes are shared by all nodes of a JVM, so a budget in between would not be deterministic.

@@ -207,6 +207,12 @@ def test_import_names_ignored_columns_and_refuses_an_empty_replace(client: Clien
     assert client.count("optout") == 0
 
 
+def test_imports_a_table_of_user_attributes(client, tmp_path):
+    (tmp_path / "users.csv").write_text("uid,plan,region\n1,gold,north\n2,gold,\n")
+    assert client.import_file(tmp_path / "users.csv", id_column="uid", tag_columns=["plan", "region"]) == 3
+    assert client.count("plan:gold AND NOT region:north") == 1
+
+
 def test_repeated_import_fences_the_failed_attempt(
     client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

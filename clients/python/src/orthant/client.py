@@ -232,12 +232,16 @@ class Client:
         format: Literal["csv", "ids", "roaring32", "roaring64"] | None = None,
         replace: bool = False,
         allow_empty: bool = False,
+        id_column: str | None = None,
+        tag_columns: str | Iterable[str] = (),
     ) -> int:
         """Stream a file, gzipped or not, into the cluster and return its number of pairs. Safe to repeat.
 
         Without ``format``, the file is CSV or, if ``tag`` is given, a list of IDs. Ignored columns are named in an
         ``IgnoredColumnsWarning``. ``replace`` refuses a file without users unless ``allow_empty`` is set. Once this
         process has repeated a failed import with success, no delayed part of the failed one can apply.
+
+        Each value in ``tag_columns`` becomes the tag ``column:value`` of the user in ``id_column``.
         """
         # A retry reads the file again, which a pipe does not allow.
         if Path(path).exists() and not Path(path).is_file():
@@ -252,6 +256,10 @@ class Client:
             parameters["mode"] = "replace"
         if allow_empty:
             parameters["allow_empty"] = "true"
+        if id_column is not None:
+            parameters["id_column"] = id_column
+        if column_list := tag_columns if isinstance(tag_columns, str) else ",".join(tag_columns):
+            parameters["tag_columns"] = column_list
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
         with get_producer_pool().lend_import_producer(Path(path), tag, replace) as producer:
             target = f"/v1/import?{urlencode({**parameters, **asdict(producer)})}"

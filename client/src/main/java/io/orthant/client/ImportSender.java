@@ -111,6 +111,12 @@ final class ImportSender {
                 parameters.replace() ? "replace" : null,
                 "allow_empty",
                 parameters.allowEmpty() ? "true" : null,
+                "id_column",
+                parameters.columns().idColumn(),
+                "tag_columns",
+                parameters.columns().hasTagColumns()
+                        ? String.join(",", parameters.columns().tagColumns())
+                        : null,
                 "producer_id",
                 producer.producerId(),
                 "sequence",

@@ -5,6 +5,7 @@ import io.orthant.cli.importing.BulkImport;
 import io.orthant.cli.importing.ImportSettings;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.TableColumns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,8 +23,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = {
-            "Load CSV files, ID lists and Roaring bitmaps, gzipped or not. Safe to repeat.",
-            "A CSV file has a header with user_id, tag and optionally op. A bitmap or a zip entry goes into the tag"
+            "Load CSV and Parquet files, ID lists and Roaring bitmaps, also in gzip or zstd. Safe to repeat.",
+            "A table has the columns user_id, tag and optionally op, unless you name others. A bitmap or a zip entry goes into the tag"
                     + " named like its file, unless you pass --tag."
         })
 public final class ImportCommand implements Callable<Integer> {
@@ -42,13 +43,24 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Name each file's tag with this prefix and the file name.")
     private String tagPrefix = "";
 
+    @Option(names = "--id-column", paramLabel = "COLUMN", description = "The column of user IDs. Default: user_id.")
+    private @Nullable String idColumn;
+
+    @Option(
+            names = "--tag-columns",
+            paramLabel = "A,B",
+            description = "Make a tag column:value from each value of these columns.")
+    private @Nullable String tagColumns;
+
     @Option(
             names = "--format",
             paramLabel = "FORMAT",
             description = "csv, ids, roaring32, roaring64 or bundle. Default: detected.")
     private @Nullable ImportFormat format;
 
-    @Option(names = "--replace", description = "Replace the tag's members instead of adding to them.")
+    @Option(
+            names = "--replace",
+            description = "Replace the members of the tag, or of all tags of --tag-columns, instead of adding to them.")
     private boolean replaces;
 
     @Option(names = "--allow-empty", description = "Let --replace empty a tag if its input has no users.")
@@ -66,7 +78,8 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ImportSettings settings = new ImportSettings(format, tag, tagPrefix, replaces, allowsEmpty, parallelism);
+        ImportSettings settings = new ImportSettings(
+                format, tag, tagPrefix, TableColumns.parse(idColumn, tagColumns), replaces, allowsEmpty, parallelism);
         boolean isInteractive = Terminal.isInteractive();
         String lineStart = isInteractive ? "\r\u001B[K" : "";
         long startNanos = System.nanoTime();

@@ -11,7 +11,9 @@ import io.orthant.client.api.ImportResponse;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,9 @@ import java.util.function.Consumer;
 public final class BulkImport {
     /** Large enough that the cost per request vanishes, and small enough that parallel requests fit a node's heap. */
     private static final int BUNDLE_BYTES = 8 << 20;
+
+    /** Parts of up to this size in all share a request, so that one invalid row leaves all of them out. Larger ones load in parallel. */
+    private static final int MAX_JOINED_BYTES = 8 << 20;
 
     /** With the backoff, outlasts an election, or a restart of the node that received the request. */
     private static final int MAX_ATTEMPTS = 6;
@@ -77,9 +82,14 @@ public final class BulkImport {
             for (Path path : paths) {
                 list.add(path);
             }
-            validate(list.getSources());
+
             totalBytes = list.getSources().stream().mapToLong(Source::byteCount).sum();
             sources = list.getSources();
+            if (isOneInput(paths)) {
+                sendWithRetries(sources.size() + " files", true, this::uploadParts);
+                return;
+            }
+            validate(sources);
             isOrdered = sources.size() == 1 || !sources.parallelStream().allMatch(settings::isAddOnly);
             int workerCount = isOrdered ? 1 : Math.min(settings.parallelism(), sources.size());
             Callable<Boolean> worker = this::uploadSources;
@@ -99,6 +109,46 @@ public final class BulkImport {
     /** Returns the columns that were ignored in any finished source. */
     public List<String> listIgnoredColumns() {
         return List.copyOf(ignoredColumns);
+    }
+
+    private boolean isOneInput(List<Path> paths) {
+        boolean isDirectory = paths.size() == 1 && Files.isDirectory(paths.getFirst());
+        boolean hasCommonTags = settings.columns().hasTagColumns() || (isDirectory && settings.tag() != null);
+        return sources.size() > 1
+                && hasCommonTags
+                && (settings.replaces() || totalBytes <= MAX_JOINED_BYTES)
+                && sources.stream().allMatch(settings::isTable);
+    }
+
+    private long uploadParts() throws IOException {
+        readBytes.set(0);
+        try (InputStream body = new PartsInputStream(sources, settings, readBytes::addAndGet)) {
+            return uploadBody(
+                    new ImportParameters(
+                            ImportFormat.PARTS,
+                            settings.tag(),
+                            settings.replaces(),
+                            settings.allowsEmpty(),
+                            settings.columns()),
+                    body,
+                    sources.size());
+        }
+    }
+
+    /** Returns the pairs that became durable. Errors name the command's options instead of the request's parameters. */
+    private long uploadBody(ImportParameters parameters, InputStream body, int sourceCount) throws IOException {
+        try {
+            ImportResponse response = client.importData(parameters, body);
+            ignoredColumns.addAll(response.ignoredColumns());
+            finishedSourceCount.addAndGet(sourceCount);
+            return response.updateCount();
+        } catch (OrthantException e) {
+            String detail = e.getDetail().replace("allow_empty=true", "--allow-empty");
+            if (settings.tag() == null && detail.contains("found no header")) {
+                detail += "; for a list of IDs, pass --tag; for other columns, --id-column and --tag-columns";
+            }
+            throw new OrthantException(e.getCode(), detail, e.getFailedRanges(), e);
+        }
     }
 
     private void validate(List<Source> found) {
@@ -147,7 +197,7 @@ public final class BulkImport {
     /** Sends a source, or adds it to {@code bundle}. Returns the pairs that became durable. */
     private long uploadSource(Source source, Bundle bundle) throws IOException {
         AtomicLong sourceBytes = new AtomicLong();
-        try (BufferedInputStream content = source.openContent(byteCount -> {
+        try (BufferedInputStream content = source.openContent(settings.columns(), byteCount -> {
             sourceBytes.addAndGet(byteCount);
             readBytes.addAndGet(byteCount);
         })) {
@@ -168,18 +218,9 @@ public final class BulkImport {
                 }
                 content.reset();
             }
-            ImportResponse response = client.importData(parameters, content);
-            ignoredColumns.addAll(response.ignoredColumns());
-            finishedSourceCount.incrementAndGet();
-            return response.updateCount();
+            return uploadBody(parameters, content, 1);
         } catch (OrthantException e) {
             readBytes.addAndGet(-sourceBytes.get());
-            if (settings.tag() == null && e.getDetail().contains("found no header")) {
-                throw new OrthantException(e.getCode(), e.getDetail() + "; for a list of IDs, pass --tag", e);
-            }
-            if (e.getDetail().contains("allow_empty=true")) {
-                throw new OrthantException(e.getCode(), e.getDetail().replace("allow_empty=true", "--allow-empty"), e);
-            }
             throw e;
         }
     }

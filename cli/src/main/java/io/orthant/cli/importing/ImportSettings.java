@@ -3,6 +3,7 @@ package io.orthant.cli.importing;
 import io.orthant.bitmap.ids.RoaringLayout;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.TableImportReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ public record ImportSettings(
         @Nullable ImportFormat format,
         @Nullable String tag,
         String tagPrefix,
+        TableColumns columns,
         boolean replaces,
         boolean allowsEmpty,
         int parallelism) {
@@ -27,6 +29,9 @@ public record ImportSettings(
     public ImportSettings {
         if (parallelism < 1 || parallelism > 256) {
             throw new IllegalArgumentException("--parallelism must be from 1 to 256, but is " + parallelism);
+        }
+        if (columns.hasTagColumns() && (tag != null || !tagPrefix.isEmpty())) {
+            throw new IllegalArgumentException("--tag-columns names the tags, so it excludes --tag and --tag-prefix");
         }
         if (tag != null && !tagPrefix.isEmpty()) {
             throw new IllegalArgumentException("--tag and --tag-prefix exclude each other");
@@ -38,11 +43,12 @@ public record ImportSettings(
         ImportFormat sourceFormat = format != null ? format : detectFormat(content);
         boolean needsTag = switch (sourceFormat) {
             case IDS, ROARING32, ROARING64 -> true;
-            case CSV -> format == null && source.isZipEntry() && !source.hasTableExtension();
-            case BUNDLE -> false;
+            case CSV ->
+                format == null && !columns.hasTagColumns() && source.isZipEntry() && !source.hasTableExtension();
+            case BUNDLE, PARTS -> false;
         };
         String sourceTag = tag == null && (needsTag || !tagPrefix.isEmpty()) ? deriveTag(source) : tag;
-        return new ImportParameters(sourceFormat, sourceTag, replaces, allowsEmpty);
+        return new ImportParameters(sourceFormat, sourceTag, replaces, allowsEmpty, columns);
     }
 
     /** Text is sent as CSV, which covers ID lists; only the user may state that an ambiguous line is a list of IDs. */
@@ -64,12 +70,26 @@ public record ImportSettings(
         if (!source.isRepeatable()) {
             return false;
         }
-        try (BufferedInputStream content = source.openContent(byteCount -> {})) {
+        try (BufferedInputStream content = source.openContent(columns, byteCount -> {})) {
             ImportParameters parameters = chooseParameters(source, content);
             boolean isTable = parameters.format() == ImportFormat.CSV || parameters.format() == ImportFormat.IDS;
-            return !isTable || TableImportReader.isAddOnly(content, parameters.tag() != null);
+            return parameters.format() != ImportFormat.PARTS
+                    && (!isTable || TableImportReader.isAddOnly(content, parameters.tag() != null, columns));
         } catch (IOException e) {
             return false; // The upload reports the error.
+        }
+    }
+
+    /** Returns whether a source is CSV, Parquet or a list of IDs, and can be read again. */
+    boolean isTable(Source source) {
+        if (!source.isRepeatable()) {
+            return false;
+        }
+        try (BufferedInputStream content = source.openContent(columns, _ -> {})) {
+            ImportFormat sourceFormat = chooseParameters(source, content).format();
+            return sourceFormat == ImportFormat.CSV || sourceFormat == ImportFormat.IDS;
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read " + source.location() + ": " + e, e);
         }
     }
 

@@ -37,7 +37,7 @@ final class SourceList implements Closeable {
 
     void add(Path path) throws IOException {
         if (path.toString().equals("-")) {
-            sources.add(new Source("standard input", "", 0, false, false, () -> System.in));
+            sources.add(new Source("standard input", "", 0, false, false, null, () -> System.in));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 for (Path file : files.filter(entry -> !Files.isDirectory(entry))
@@ -62,6 +62,7 @@ final class SourceList implements Closeable {
                     Files.size(path),
                     false,
                     true,
+                    path,
                     () -> Files.newInputStream(path)));
         }
     }
@@ -88,8 +89,8 @@ final class SourceList implements Closeable {
             String location = path + ":" + entry.getName();
             if (!entry.isDirectory() && isDataFile(entry.getName(), entry.getSize(), location)) {
                 String fileName = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
-                sources.add(
-                        new Source(location, fileName, entry.getSize(), true, true, () -> openEntry(archive, entry)));
+                sources.add(new Source(
+                        location, fileName, entry.getSize(), true, true, null, () -> openEntry(archive, entry)));
             }
         }
     }

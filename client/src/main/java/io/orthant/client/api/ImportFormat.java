@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum ImportFormat {
     /** Rows with a header that names {@code user_id}, {@code tag} and optionally {@code op}. */
     CSV,
+    /** A zip stream of CSV files that form one input. Its last entry is named {@code _SUCCESS}. */
+    PARTS,
     /** One ID per line, for one tag. */
     IDS,
     ROARING32,

@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowEmpty whether a replace may empty the tag; otherwise a body that adds no user is refused
  */
 public record ImportParameters(
-        ImportFormat format, @Nullable String tag, boolean replace, boolean allowEmpty) {}
+        ImportFormat format, @Nullable String tag, boolean replace, boolean allowEmpty, TableColumns columns) {
+    public ImportParameters(ImportFormat format, @Nullable String tag, boolean replace, boolean allowEmpty) {
+        this(format, tag, replace, allowEmpty, TableColumns.DEFAULT);
+    }
+}

@@ -1,6 +1,7 @@
 package io.orthant.server.ingest;
 
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.TableColumns;
 import io.orthant.server.coordinator.write.WriteOptions;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters of an import.
  *
  * @param tag not normalized yet; required for formats that name no tags
- * @param replaces whether the input replaces the members of {@code tag} instead of adding to them
+ * @param replaces whether the input replaces the members of {@code tag}, or of all tags of the tag columns, instead of adding to them
  * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
  * @param isAbandoned returns true once the client has disconnected
@@ -18,6 +19,7 @@ public record ImportOptions(
         ImportFormat format,
         IdScheme idScheme,
         @Nullable String tag,
+        TableColumns columns,
         boolean replaces,
         boolean allowsEmpty,
         WriteOptions write,

@@ -2,6 +2,7 @@ package io.orthant.server.ingest;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.InvalidRoaringException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -81,8 +82,13 @@ public final class Importer {
             }
             try (TagReplacer replacer = new TagReplacer(
                     replaceContext,
-                    Objects.requireNonNull(tag),
-                    isRoaring(options.format()),
+                    tag != null
+                            ? TagSet.ofName(tag)
+                            : new TagSet(
+                                    List.of(),
+                                    options.columns().listTagPrefixes().stream()
+                                            .map(TagNames::normalizePrefix)
+                                            .toList()),
                     sender,
                     options.write().timeout())) {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, replacer);
@@ -110,16 +116,10 @@ public final class Importer {
                         sink)) {
             List<String> ignoredColumns = List.of();
             switch (format) {
-                case CSV, IDS ->
-                    ignoredColumns = new TableImportReader(
-                                    content,
-                                    tag,
-                                    format == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT,
-                                    options.idScheme(),
-                                    task -> environment.workers().execute(Workers.Priority.BULK, task),
-                                    TableImportReader.BLOCK_BYTES,
-                                    stage)
-                            .readRows();
+                case CSV, IDS -> ignoredColumns = readTable(content, options, tag, stage);
+                case PARTS ->
+                    ignoredColumns = TableParts.readParts(
+                            content, stage, (part, partSink) -> readTable(part, options, tag, partSink));
                 case ROARING32, ROARING64 ->
                     new RoaringImportReader(content, options.idScheme(), stage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
@@ -141,14 +141,29 @@ public final class Importer {
         }
     }
 
-    private static boolean isRoaring(ImportFormat format) {
-        return format == ImportFormat.ROARING32 || format == ImportFormat.ROARING64;
+    private List<String> readTable(
+            InputStream table, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink) throws IOException {
+        return new TableImportReader(
+                        table,
+                        tag,
+                        options.columns(),
+                        options.format() == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT,
+                        options.idScheme(),
+                        task -> environment.workers().execute(Workers.Priority.BULK, task),
+                        TableImportReader.BLOCK_BYTES,
+                        sink)
+                .readRows();
     }
 
     private static @Nullable String getValidTag(ImportOptions options) {
         ImportFormat format = options.format();
-        String problem;
-        if (format == ImportFormat.BUNDLE && (options.tag() != null || options.replaces())) {
+        String problem = ColumnSelection.findProblem(options);
+        if (problem != null) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
+        }
+        if (options.columns().hasTagColumns()) {
+            return null;
+        } else if (format == ImportFormat.BUNDLE && (options.tag() != null || options.replaces())) {
             problem = "format=bundle names its own tags, and takes neither tag nor mode=replace";
         } else if (options.tag() != null) {
             try {
@@ -157,8 +172,8 @@ public final class Importer {
                 problem = String.valueOf(e.getMessage());
             }
         } else if (options.replaces()) {
-            problem = "mode=replace needs the parameter tag";
-        } else if (format == ImportFormat.CSV || format == ImportFormat.BUNDLE) {
+            problem = "mode=replace needs the parameter tag or tag_columns";
+        } else if (format == ImportFormat.CSV || format == ImportFormat.PARTS || format == ImportFormat.BUNDLE) {
             return null;
         } else {
             problem = "format=" + format.getWireName() + " needs the parameter tag";

@@ -41,7 +41,7 @@ final class PairCollector {
     private int removalCount;
 
     /**
-     * Returns a number for the next call of {@link #addRow}.
+     * Returns a number for {@link #addRow}.
      *
      * @throws IllegalArgumentException if the characters are not a valid tag name
      */
@@ -49,7 +49,7 @@ final class PairCollector {
         return tags.internTag(buffer, start, end);
     }
 
-    /** Returns the {@code userId} that stands for a string ID in the next call of {@link #addRow}. */
+    /** Returns the {@code userId} that stands for a string ID in {@link #addRow}. */
     long internUser(StringId userId) {
         return indexesByString.computeIfAbsent(userId, _ -> {
             strings.add(userId);
@@ -65,7 +65,12 @@ final class PairCollector {
         tagNumbers[rowCount] = tagNumber;
         signedIds[rowCount] = kind == Kind.ADD ? userId : ~userId;
         removalCount += kind == Kind.ADD ? 0 : 1;
-        if (++rowCount == MAX_ROW_COUNT || tags.getByteCount() > MAX_TABLE_BYTES) {
+        rowCount++;
+    }
+
+    /** Ends the batch if it is full, which invalidates the numbers of tags and users. */
+    void encodeIfFull() {
+        if (rowCount >= MAX_ROW_COUNT || tags.getByteCount() > MAX_TABLE_BYTES) {
             encodeRows();
         }
     }

@@ -23,7 +23,7 @@ final class QuotingCheck {
 
     QuotingCheck(TableLayout layout) {
         this.layout = layout;
-        lastUsedColumn = Math.max(layout.userIdColumn(), Math.max(layout.tagColumn(), layout.opColumn()));
+        lastUsedColumn = layout.getLastUsedColumn();
     }
 
     void beginRow() {

@@ -19,7 +19,9 @@ final class StringLayoutCheck {
         if (layout.columnNames().size() == 1 && !HEADER.matcher(firstName).matches()) {
             return firstName.equalsIgnoreCase("id") && earlierLines.stream().allMatch(String::isBlank);
         }
-        int lastUsedColumn = Math.max(layout.userIdColumn(), layout.tagColumn());
+        int lastUsedColumn = Math.max(
+                layout.userIdColumn(),
+                layout.tagPrefixes().keySet().stream().min(Integer::compare).orElse(layout.tagColumn()));
         for (int index = 0; index < earlierLines.size(); index++) {
             String[] values = earlierLines.get(index).split("\\" + layout.separator(), -1);
             if (values.length > lastUsedColumn && !values[lastUsedColumn].isBlank() && !values[0].startsWith("sep=")) {

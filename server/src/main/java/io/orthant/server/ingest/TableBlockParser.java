@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.SequenceInputStream;
 import java.nio.CharBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -78,6 +79,14 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final char[] tagParameterChars;
     private final PairCollector collector = new PairCollector();
 
+    /** For each tag column, its prefix followed by the row's value; empty for other columns. */
+    private final char[][] columnTags;
+
+    private final int[] prefixLengths;
+
+    /** The length of the row's tag in {@code columnTags}, or 0 if it has none. */
+    private final int[] columnTagLengths;
+
     private final BitSet removalColumns = new BitSet();
     private long userId;
     private String userIdText = "";
@@ -98,6 +107,13 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 layout.columnNames().stream().map(IgnoredColumn::classifyName).toList();
         removalCounts = new long[columnKinds.size()];
         quoting = new QuotingCheck(layout);
+        columnTags = new char[columnKinds.size()][];
+        Arrays.setAll(
+                columnTags,
+                column -> layout.tagPrefixes().getOrDefault(column, "").toCharArray());
+        prefixLengths =
+                Arrays.stream(columnTags).mapToInt(prefix -> prefix.length).toArray();
+        columnTagLengths = new int[columnTags.length];
         this.tagParameter = tagParameter;
         tagParameterChars = tagParameter == null ? new char[0] : tagParameter.toCharArray();
     }
@@ -158,6 +174,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         isEndMarker = false;
         hasOpenQuote = false;
         removalColumns.clear();
+        Arrays.fill(columnTagLengths, 0);
         quoting.beginRow();
     }
 
@@ -189,6 +206,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             userIdText = userId < 0 ? new String(buffer, start, end - start) : "";
         } else if (column == layout.tagColumn()) {
             readTag(buffer, start, end, isQuoted);
+        } else if (column < prefixLengths.length && prefixLengths[column] > 0) {
+            readColumnTag(column, buffer, start, end, isQuoted);
         } else if (column == layout.opColumn()) {
             op = new String(buffer, start, end - start);
         } else if (column >= columnKinds.size() && rowError == null) {
@@ -198,6 +217,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                             : ", has no column in the header; quote values that contain the separator");
         } else if (layout.opColumn() == TableLayout.ABSENT
                 && rowError == null
+                && (layout.tagPrefixes().isEmpty() || columnKinds.get(column) != IgnoredColumn.OTHER)
                 && columnKinds.get(column).indicatesRemoval(buffer, start, end)) {
             removalColumns.set(column);
             if (usage == TableUsage.USER_DELETION) {
@@ -215,7 +235,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private void collectRow() throws InvalidImportException {
-        long rowUserId = userId >= 0 ? userId : parseUnusualUserId();
+        StringId stringId = scheme.hasStrings() && !userIdText.isEmpty() ? parseStringId() : null;
+        long integerId = userId >= 0 || stringId != null ? userId : parseUnusualUserId();
         Kind kind;
         if (layout.opColumn() == TableLayout.ABSENT || op.equalsIgnoreCase("add")) {
             kind = Kind.ADD;
@@ -226,13 +247,56 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
         if (tagParameter != null) {
             tagNumber = collector.internTag(tagParameterChars, 0, tagParameterChars.length);
-        } else if (tagNumber < 0) {
+        } else if (tagNumber < 0 && layout.tagPrefixes().isEmpty()) {
             throw new InvalidImportException("tag name is empty");
         }
-        collector.addRow(kind, tagNumber, rowUserId);
+        long rowUserId = stringId == null ? integerId : collector.internUser(stringId);
+        if (tagNumber >= 0) {
+            collector.addRow(kind, tagNumber, rowUserId);
+        } else {
+            collectColumnTags(kind, rowUserId);
+        }
+        collector.encodeIfFull();
         if (!removalColumns.isEmpty()) {
             removalColumns.stream().forEach(column -> removalCounts[column]++);
         }
+    }
+
+    private void collectColumnTags(Kind kind, long rowUserId) throws InvalidImportException {
+        for (int column = 0; column < columnTags.length; column++) {
+            if (columnTagLengths[column] > 0) {
+                try {
+                    collector.addRow(
+                            kind, collector.internTag(columnTags[column], 0, columnTagLengths[column]), rowUserId);
+                } catch (IllegalArgumentException e) {
+                    throw new InvalidImportException(
+                            "column " + TagNames.describe(layout.columnNames().get(column)) + ": " + e.getMessage());
+                }
+            }
+        }
+    }
+
+    private void readColumnTag(int column, char[] buffer, int start, int end, boolean isQuoted) {
+        if (!isQuoted && isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
+            return;
+        }
+        String problem = findTagProblem(buffer, start, end, isQuoted);
+        if (problem != null) {
+            rowError = "the value " + TagNames.describe(new String(buffer, start, end - start)) + " " + problem;
+        }
+        int length = prefixLengths[column] + end - start;
+        if (length > columnTags[column].length) {
+            columnTags[column] = Arrays.copyOf(columnTags[column], length);
+        }
+        System.arraycopy(buffer, start, columnTags[column], prefixLengths[column], end - start);
+        columnTagLengths[column] = length;
+    }
+
+    static boolean isNullMarker(CharSequence value) {
+        // The first character spares most values the pattern.
+        return !value.isEmpty()
+                && "\\Nn<#".indexOf(value.charAt(0)) >= 0
+                && NULL_MARKER.matcher(value).matches();
     }
 
     private void readTag(char[] buffer, int start, int end, boolean isQuoted) {
@@ -250,12 +314,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     /** Returns why the characters may not be the tag that the writer of the table meant, or null. */
     private @Nullable String findTagProblem(char[] buffer, int start, int end, boolean isQuoted) {
-        // The first character spares most tags the pattern.
-        if (!isQuoted
-                && "\\Nn<#".indexOf(buffer[start]) >= 0
-                && NULL_MARKER
-                        .matcher(CharBuffer.wrap(buffer, start, end - start))
-                        .matches()) {
+        if (!isQuoted && isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
             return "stands for a missing value; delete the row, or quote the tag if that is its name";
         }
         for (int index = start; index < end; index++) {

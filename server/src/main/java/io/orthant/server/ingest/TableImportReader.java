@@ -7,6 +7,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.TableBlockParser.Outcome;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -75,6 +76,7 @@ public final class TableImportReader {
     TableImportReader(
             InputStream input,
             @Nullable String tagParameter,
+            TableColumns columns,
             TableUsage usage,
             IdScheme scheme,
             Executor executor,
@@ -88,7 +90,7 @@ public final class TableImportReader {
         this.blockBytes = blockBytes;
         this.sink = sink;
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
-        layout = findLayout(sample, tagParameter != null, usage, scheme.type());
+        layout = findLayout(sample, tagParameter != null, columns, usage, scheme.type());
         removalCounts = new long[layout.columnNames().size()];
         // The sample may end between the header's carriage return and line feed.
         rows = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
@@ -220,17 +222,23 @@ public final class TableImportReader {
     }
 
     /** Reads the start of a table, and returns whether it is valid and has no op column, so that it only adds. */
-    public static boolean isAddOnly(InputStream input, boolean hasTagParameter) throws IOException {
+    public static boolean isAddOnly(InputStream input, boolean hasTagParameter, TableColumns columns)
+            throws IOException {
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
         List<TableLayout> layouts = new ArrayList<>();
         for (IdType idType : IdType.values()) {
             try {
-                layouts.add(findLayout(sample, hasTagParameter, TableUsage.ID_IMPORT, idType));
+                layouts.add(findLayout(sample, hasTagParameter, columns, TableUsage.ID_IMPORT, idType));
             } catch (InvalidImportException _) {
                 // A cluster of this ID type refuses the table.
             }
         }
         return !layouts.isEmpty() && layouts.stream().allMatch(layout -> layout.opColumn() == TableLayout.ABSENT);
+    }
+
+    /** Returns whether a field needs quotes in order not to stand for a missing value. */
+    public static boolean isNullMarker(String value) {
+        return TableBlockParser.isNullMarker(value);
     }
 
     /** Returns whether a column with this name and value would mark a row as a removal. */
@@ -246,7 +254,14 @@ public final class TableImportReader {
     public static List<String> readUserIds(InputStream input, IdScheme scheme, Consumer<IdSet> userIds)
             throws IOException {
         TableImportReader reader = new TableImportReader(
-                input, "unused", TableUsage.USER_DELETION, scheme, Runnable::run, BLOCK_BYTES, batch -> {
+                input,
+                "unused",
+                TableColumns.DEFAULT,
+                TableUsage.USER_DELETION,
+                scheme,
+                Runnable::run,
+                BLOCK_BYTES,
+                batch -> {
                     for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
                         userIds.accept(IdSets.collect(update.getIds()));
                     }
@@ -269,10 +284,11 @@ public final class TableImportReader {
         return ignoredColumns;
     }
 
-    private static TableLayout findLayout(byte[] sample, boolean hasTagParameter, TableUsage usage, IdType idType)
+    private static TableLayout findLayout(
+            byte[] sample, boolean hasTagParameter, TableColumns columns, TableUsage usage, IdType idType)
             throws InvalidImportException {
         String text = new String(sample, UTF_8).replaceFirst("^" + TableBlockParser.BYTE_ORDER_MARK + "+", "");
-        TableLayout layout = TableLayout.findLayout(text, hasTagParameter, usage, idType);
+        TableLayout layout = TableLayout.findLayout(text, hasTagParameter, columns, usage, idType);
         // The space forms a line of its own only after a line end.
         if (sample.length == SAMPLE_BYTES && (text + " ").lines().count() == layout.headerLineCount()) {
             throw new InvalidImportException(

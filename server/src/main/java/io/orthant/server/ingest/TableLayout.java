@@ -4,9 +4,13 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.TableColumns;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
  * @param columnNames as the header spells them, up to the last column that has a name
  * @param hasQuotedHeader whether the header shows that the writer of the table quotes fields
+ * @param tagPrefixes for each column of {@code tag_columns}, by index, the start of its tags
  * @param isSingleLine whether the input is one line of comma-separated IDs
  */
 record TableLayout(
@@ -26,10 +31,13 @@ record TableLayout(
         boolean hasQuotedHeader,
         int userIdColumn,
         int tagColumn,
+        Map<Integer, String> tagPrefixes,
         int opColumn,
         boolean isSingleLine,
         IdType idType) {
     static final int ABSENT = -1;
+    static final List<String> TAG_NAMES = List.of("tag", "tagname");
+    static final List<String> OP_NAMES = List.of("op", "operation");
 
     /** Reports have a few lines of title; a header further down is more likely a mistake. */
     private static final int MAX_HEADER_LINE = 50;
@@ -50,7 +58,8 @@ record TableLayout(
      *
      * @param hasTagParameter whether the request names the tag, which makes the header optional
      */
-    static TableLayout findLayout(String sample, boolean hasTagParameter, TableUsage usage, IdType idType)
+    static TableLayout findLayout(
+            String sample, boolean hasTagParameter, TableColumns columns, TableUsage usage, IdType idType)
             throws InvalidImportException {
         List<String> lines = sample.lines().limit(MAX_HEADER_LINE).toList();
         for (int index = 0; index < lines.size(); index++) {
@@ -67,19 +76,20 @@ record TableLayout(
                 break;
             }
             for (char separator : SEPARATORS) {
-                TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter, idType);
+                TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter, columns, idType);
                 if (layout != null
                         && (idType == IdType.INTEGER || StringLayoutCheck.isHeader(layout, lines.subList(0, index)))) {
                     return layout;
                 }
             }
         }
-        if (hasTagParameter && idType == IdType.STRING) {
+        boolean needsHeader = !hasTagParameter || columns.idColumn() != null;
+        if (!needsHeader && idType == IdType.STRING) {
             StringLayoutCheck.checkPlainList(lines);
             char separator = usage == TableUsage.CSV_IMPORT ? ',' : '\t';
-            return new TableLayout(separator, 0, List.of("user_id"), false, 0, ABSENT, ABSENT, false, idType);
+            return new TableLayout(separator, 0, List.of("user_id"), false, 0, ABSENT, Map.of(), ABSENT, false, idType);
         }
-        if (hasTagParameter) {
+        if (!needsHeader) {
             if (usage == TableUsage.CSV_IMPORT && GROUPED_DIGITS.matcher(sample).matches()) {
                 throw new InvalidImportException(
                         1,
@@ -89,9 +99,15 @@ record TableLayout(
             }
             boolean isSingleLine =
                     sample.contains(",") && sample.stripTrailing().lines().count() == 1;
-            return new TableLayout(',', 0, List.of("user_id"), false, 0, ABSENT, ABSENT, isSingleLine, idType);
+            return new TableLayout(
+                    ',', 0, List.of("user_id"), false, 0, ABSENT, Map.of(), ABSENT, isSingleLine, idType);
         }
-        throw new InvalidImportException("found no header with the columns user_id and tag before the first row; "
+        throw new InvalidImportException("found no header with the column" + (hasTagParameter ? " " : "s ")
+                + Objects.requireNonNullElse(columns.idColumn(), "user_id")
+                + (hasTagParameter
+                        ? ""
+                        : " and " + (columns.hasTagColumns() ? String.join(", ", columns.tagColumns()) : "tag"))
+                + " before the first row; "
                 + lines.stream()
                         .filter(line -> !line.isBlank())
                         .findFirst()
@@ -100,7 +116,14 @@ record TableLayout(
     }
 
     boolean isIgnored(int column) {
-        return column != userIdColumn && column != tagColumn && column != opColumn;
+        return column != userIdColumn && column != tagColumn && column != opColumn && !tagPrefixes.containsKey(column);
+    }
+
+    int getLastUsedColumn() {
+        return IntStream.range(0, columnNames.size())
+                .filter(column -> !isIgnored(column))
+                .max()
+                .orElseThrow();
     }
 
     /** A column without a name, such as the index that pandas writes, is named by its number. */
@@ -113,7 +136,7 @@ record TableLayout(
     }
 
     /** Returns {@code name} in lower case and without punctuation. */
-    private static String normalizeColumnName(String name) {
+    static String normalizeColumnName(String name) {
         return NAME_PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
@@ -138,7 +161,7 @@ record TableLayout(
     }
 
     private static @Nullable TableLayout parseHeader(
-            String line, char separator, int lineNumber, boolean hasTagParameter, IdType idType)
+            String line, char separator, int lineNumber, boolean hasTagParameter, TableColumns columns, IdType idType)
             throws InvalidImportException {
         List<String> fields;
         try {
@@ -152,14 +175,31 @@ record TableLayout(
             names.removeLast();
         }
         // Beside other columns, a bare "id" could be a row number.
-        int userIdColumn = names.size() == 1 && hasTagParameter
-                ? findColumn(names, lineNumber, "userid", "userids", "id", "ids", "user", "users")
-                : findColumn(names, lineNumber, "userid");
+        List<String> defaultIdNames = names.size() == 1 && hasTagParameter
+                ? List.of("userid", "userids", "id", "ids", "user", "users")
+                : List.of("userid");
+        String idName = columns.idColumn();
+        int userIdColumn =
+                findColumn(names, lineNumber, idName == null ? defaultIdNames : List.of(normalizeColumnName(idName)));
         if (userIdColumn == ABSENT) {
             return null;
         }
-        int tagColumn = findColumn(names, lineNumber, "tag", "tagname");
-        if (hasTagParameter == (tagColumn != ABSENT)) {
+        // A column has one meaning, even if its name is tag or op.
+        names.set(userIdColumn, "");
+        Map<Integer, String> tagPrefixes = new HashMap<>();
+        for (int index = 0; index < columns.tagColumns().size(); index++) {
+            String name = columns.tagColumns().get(index);
+            int column = findColumn(names, lineNumber, List.of(normalizeColumnName(name)));
+            if (column == ABSENT) {
+                throw new InvalidImportException(
+                        lineNumber,
+                        "the header " + TagNames.describe(line) + " has no column " + TagNames.describe(name));
+            }
+            tagPrefixes.put(column, columns.listTagPrefixes().get(index));
+            names.set(column, "");
+        }
+        int tagColumn = columns.hasTagColumns() ? ABSENT : findColumn(names, lineNumber, TAG_NAMES);
+        if (!columns.hasTagColumns() && hasTagParameter == (tagColumn != ABSENT)) {
             throw new InvalidImportException(
                     lineNumber,
                     hasTagParameter
@@ -167,24 +207,33 @@ record TableLayout(
                             : "the header " + TagNames.describe(line)
                                     + " has no tag column; add one, or name the tag in the request");
         }
-        int opColumn = findColumn(names, lineNumber, "op", "operation");
+        int opColumn = findColumn(names, lineNumber, OP_NAMES);
         List<String> columnNames =
                 fields.stream().limit(names.size()).map(String::strip).toList();
         boolean hasQuotedHeader = line.contains('"' + fields.get(userIdColumn) + '"');
         return new TableLayout(
-                separator, lineNumber, columnNames, hasQuotedHeader, userIdColumn, tagColumn, opColumn, false, idType);
+                separator,
+                lineNumber,
+                columnNames,
+                hasQuotedHeader,
+                userIdColumn,
+                tagColumn,
+                tagPrefixes,
+                opColumn,
+                false,
+                idType);
     }
 
-    private static int findColumn(List<String> names, int lineNumber, String... spellings)
+    private static int findColumn(List<String> names, int lineNumber, List<String> spellings)
             throws InvalidImportException {
         int[] columns = IntStream.range(0, names.size())
-                .filter(column -> List.of(spellings).contains(names.get(column)))
+                .filter(column -> spellings.contains(names.get(column)))
                 .toArray();
         if (columns.length > 1) {
             throw new InvalidImportException(
                     lineNumber,
                     "columns " + (columns[0] + 1) + " and " + (columns[1] + 1) + " of the header both mean "
-                            + spellings[0].replace("userid", "user_id"));
+                            + spellings.getFirst().replace("userid", "user_id"));
         }
         return columns.length == 0 ? ABSENT : columns[0];
     }

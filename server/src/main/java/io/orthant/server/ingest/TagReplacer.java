@@ -1,85 +1,70 @@
 package io.orthant.server.ingest;
 
-import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Stages the batches of an import as the new members of one tag. Closing it before the end of the input discards them. */
+/** Stages the batches of an import as the new members of a set of tags. Closing it before the end of the input discards them. */
 final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     /** The node's services and limits, which all replacements share. */
     record Context(WriteCoordinator writes, TagCoordinator tagOperations, ClusterAdmin admin, long heapBytes) {}
 
+    /** A range is split when it holds this many samples. */
+    private static final int MAX_RANGE_SAMPLE_COUNT = 64;
+
     private final Context context;
-    private final String tag;
-    private final boolean isAscending;
+    private final TagSet targets;
     private final BatchSender sender;
     private final Duration timeout;
 
-    /** A range's switch copies its staged members on the heap several times, within one log entry. */
-    private final long maxRangeWeight;
+    /** The bytes of members per sample. A range switches its staged members within one log entry, which must stay short. */
+    private final long sampleBytes;
 
+    /** One chunk's base ID per {@code sampleBytes} of members, which shows where they lie in any input order. */
+    private final List<Long> sampledIds = new ArrayList<>();
+
+    private long unsampledBytes;
     private @Nullable TagReplacement replacement;
 
-    /** The bound of the range that ascending input has reached; 0 for other input, which may all go to one range. */
-    private long rangeFirstId;
-
-    /** The bytes of the members from {@code rangeFirstId} on. */
-    private long rangeWeight;
-
-    /** @param isAscending whether IDs arrive in order */
-    TagReplacer(Context context, String tag, boolean isAscending, BatchSender sender, Duration timeout) {
+    TagReplacer(Context context, TagSet targets, BatchSender sender, Duration timeout) {
         this.context = context;
-        this.tag = tag;
-        this.isAscending = isAscending;
+        this.targets = targets;
         this.sender = sender;
         this.timeout = timeout;
-        maxRangeWeight = Math.min(WriteCoordinator.MAX_BATCH_BYTES, context.heapBytes() / 12);
+        sampleBytes = Math.min(WriteCoordinator.MAX_BATCH_BYTES, context.heapBytes() / 12) / MAX_RANGE_SAMPLE_COUNT;
     }
 
     @Override
     public void acceptBatch(ImportBatch batch) {
-        long batchWeight = batch.updates().getBytes().length;
-        long lastBaseId = rangeFirstId;
+        int sampleCount = sampledIds.size();
         for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                lastBaseId = ids.getBaseId();
+                unsampledBytes += (long) Math.min(ids.getCardinality(), IdSet.MAX_ARRAY_CARDINALITY) * Character.BYTES;
+                if (unsampledBytes >= sampleBytes) {
+                    unsampledBytes -= sampleBytes;
+                    sampledIds.add(ids.getBaseId());
+                }
             }
         }
-        if (!batch.updates().hasOnlyIds(false)) {
-            // The switch copies rows, not the strings.
-            batchWeight = batch.updates().getPairCount() * Character.BYTES;
-        }
-        rangeWeight += batchWeight;
-        if (isAscending) {
-            long bound = provideRangeBound(lastBaseId);
-            if (bound > rangeFirstId) {
-                rangeFirstId = bound;
-                rangeWeight = batchWeight;
-            }
-        } else if (rangeWeight > maxRangeWeight) {
-            throw new OrthantException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the IDs of a text import with mode=replace need more than the limit of " + maxRangeWeight
-                            + " bytes; send a Roaring bitmap, or import into a new tag and save that as "
-                            + TagNames.describe(tag));
+        if (sampledIds.size() > sampleCount && sampledIds.size() >= MAX_RANGE_SAMPLE_COUNT) {
+            splitFullRanges();
         }
         TagReplacement current = provideReplacement();
         sender.sendBatch(batch, (updates, _) -> current.addMembers(updates));
     }
 
-    /** Switches the tag to the staged members, and returns the number of pairs in the input. */
+    /** Switches the tags to the staged members, and returns the number of pairs in the input. */
     long finishReplacement() {
         long pairCount = sender.awaitBatches();
         TagReplacement current = provideReplacement();
@@ -94,26 +79,30 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         }
     }
 
-    /** Locks the tag only once the start of the input has been validated. */
+    /** Locks the tags only once the start of the input has been validated. */
     private TagReplacement provideReplacement() {
         if (replacement == null) {
             replacement = awaitResult(sender.checkConnection()
-                    .thenCompose(_ -> context.tagOperations()
-                            .beginReplacement(TagSet.ofName(tag), sender.createWriteOptions(0))));
+                    .thenCompose(_ -> context.tagOperations().beginReplacement(targets, sender.createWriteOptions(0))));
         }
         return replacement;
     }
 
-    /** Returns the last range bound up to {@code baseId}, and makes one if a single range would get too many members. */
-    private long provideRangeBound(long baseId) {
+    /** Splits each range that would get too many members at their median. */
+    private void splitFullRanges() {
         long[] firstIds = context.writes().listRangeFirstIds().join();
-        int index = Arrays.binarySearch(firstIds, baseId);
-        long bound = firstIds[index >= 0 ? index : -index - 2];
-        if (bound > rangeFirstId || rangeWeight < maxRangeWeight / 2) {
-            return bound;
+        sampledIds.sort(null);
+        int end = sampledIds.size();
+        for (int rangeIndex = firstIds.length - 1; rangeIndex >= 0; rangeIndex--) {
+            int start = end;
+            while (start > 0 && sampledIds.get(start - 1) >= firstIds[rangeIndex]) {
+                start--;
+            }
+            if (end - start >= MAX_RANGE_SAMPLE_COUNT && sampledIds.get((start + end) / 2) > firstIds[rangeIndex]) {
+                awaitResult(context.admin().split(sampledIds.get((start + end) / 2), timeout));
+            }
+            end = start;
         }
-        awaitResult(context.admin().split(baseId, timeout));
-        return baseId;
     }
 
     private static <T> T awaitResult(CompletableFuture<T> future) {

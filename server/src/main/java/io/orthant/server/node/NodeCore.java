@@ -1,8 +1,7 @@
 package io.orthant.server.node;
 
 import io.orthant.server.coordinator.read.QueryCoordinator;
-import io.orthant.server.coordinator.scatter.FanOut;
-import io.orthant.server.coordinator.scatter.Scatter;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
@@ -23,7 +22,7 @@ public final class NodeCore {
     /**
      * The settings of the components.
      *
-     * @param usesRelays makes a small cluster pass requests through the grid, as a large one does; only
+     * @param usesRelays makes a small cluster pass requests through relays and aggregators, as a large one does; only
      *     the simulator sets it, since the extra hop costs a small cluster latency
      * @param adminTokenHash null turns authentication off
      */
@@ -36,7 +35,6 @@ public final class NodeCore {
     private final ReplicaHost replicas;
     private final Placement placement;
     private final TokenRegistry tokens;
-    private final Scatter scatter;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
@@ -50,10 +48,13 @@ public final class NodeCore {
                 .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))
                 .map(NodeInfo::nodeId)
                 .toList());
-        scatter = Scatter.create(
-                environment, transport, view, options.usesRelays() ? FanOut.ALWAYS_GRID : FanOut.DEFAULT);
-        queries = new QueryCoordinator(environment, transport, replicas, view, scatter);
-        writes = new WriteCoordinator(environment, transport, replicas, view, scatter);
+        if (options.usesRelays()) {
+            queries = new QueryCoordinator(environment, transport, replicas, view, FanOut.FORWARD_TREE);
+            writes = new WriteCoordinator(environment, transport, replicas, view, 1);
+        } else {
+            queries = new QueryCoordinator(environment, transport, replicas, view);
+            writes = new WriteCoordinator(environment, transport, replicas, view);
+        }
         tagOperations = new TagCoordinator(environment, replicas, queries, writes);
     }
 
@@ -63,7 +64,6 @@ public final class NodeCore {
         placement.start();
         tokens.start();
         replicas.start();
-        scatter.start();
         queries.start();
         writes.start();
         tagOperations.start();

@@ -3,7 +3,6 @@ package io.orthant.server.node;
 import io.orthant.server.backup.BackupMessages;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.ReadMessages;
-import io.orthant.server.coordinator.scatter.FailureDetector;
 import io.orthant.server.coordinator.write.WriteMessages;
 import io.orthant.server.placement.PlacementMessages;
 import io.orthant.server.replica.ReplicaMessages;
@@ -19,7 +18,6 @@ public final class WireFormat {
     public static final RecordCodec CODEC = new RecordCodec(Stream.of(
                     ReplicaMessages.TYPES,
                     PlacementMessages.TYPES,
-                    FailureDetector.MESSAGE_TYPES,
                     ReadMessages.TYPES,
                     WriteMessages.TYPES,
                     BackupMessages.TYPES,

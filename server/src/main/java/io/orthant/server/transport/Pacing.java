@@ -30,6 +30,11 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
         return new Pacing(Math.max(MIN_REQUEST_NANOS, scaleToCores(3_000, workers)), 0, MAX_PAUSE_NANOS);
     }
 
+    /** The burst lets the occasional requests of an entry node wait only at the relay. */
+    public static Pacing forRelayedFrames(Workers workers) {
+        return new Pacing(forWriteFrames(workers).nanosPerItem(), MAX_PAUSE_NANOS, MAX_PAUSE_NANOS);
+    }
+
     /**
      * A node that is cut off searches for the leaders of all ranges. The longest pause is a quarter of the silence after
      * which a search takes a voter for lost.
@@ -46,7 +51,7 @@ public record Pacing(long nanosPerItem, long burstNanos, long maxPauseNanos) {
         return new Pacing(MICROSECONDS.toNanos(400), 0, MILLISECONDS.toNanos(3));
     }
 
-    /** On two cores a busy delegate serves its row of 15 nodes about every 9 ms. */
+    /** On two cores an aggregator serves its cell of 15 nodes about every 9 ms. */
     public static Pacing forReadFrames(Workers workers) {
         // At that rate the messages would take most of a single core.
         long microsOnTwoCores = workers.getParallelism() == 1 ? 900 : 600;

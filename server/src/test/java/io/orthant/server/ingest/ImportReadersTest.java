@@ -10,6 +10,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.BundleWriter;
+import io.orthant.client.api.TableColumns;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -287,6 +288,7 @@ class ImportReadersTest {
         new TableImportReader(
                         openContent(bytes),
                         "a",
+                        TableColumns.DEFAULT,
                         TableUsage.CSV_IMPORT,
                         IdScheme.INTEGER,
                         Runnable::run,
@@ -387,6 +389,7 @@ class ImportReadersTest {
         new TableImportReader(
                         openContent(bytes),
                         tag,
+                        TableColumns.DEFAULT,
                         TableUsage.CSV_IMPORT,
                         IdScheme.INTEGER,
                         ForkJoinPool.commonPool(),

@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.BundleWriter;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.TableColumns;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -110,6 +111,7 @@ class StringImportTest {
         new TableImportReader(
                         new ByteArrayInputStream(text.getBytes(UTF_8)),
                         tag,
+                        TableColumns.DEFAULT,
                         usage,
                         SCHEME,
                         Runnable::run,

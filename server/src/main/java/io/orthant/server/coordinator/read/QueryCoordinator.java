@@ -15,6 +15,7 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.fanout.Dispatcher;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -27,8 +28,6 @@ import io.orthant.server.coordinator.read.service.PinTable;
 import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
-import io.orthant.server.coordinator.scatter.FanOut;
-import io.orthant.server.coordinator.scatter.Scatter;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RestoreFence;
@@ -91,16 +90,20 @@ public final class QueryCoordinator {
     private final long maxExportCount;
     private int exportCount;
 
+    public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
+        this(environment, transport, replicas, view, FanOut.DEFAULT);
+    }
+
     public QueryCoordinator(
-            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, Scatter scatter) {
+            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, FanOut fanOut) {
         loop = environment.loop();
-        RpcClient rpc = new RpcClient(environment, transport, scatter);
+        RpcClient rpc = new RpcClient(environment, transport);
         services = new ReadContext.Services(
                 environment,
                 transport,
                 view,
                 rpc,
-                new Dispatcher(environment, view, scatter, rpc),
+                new Dispatcher(environment, view, rpc, fanOut),
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(environment);
         bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
@@ -120,11 +123,11 @@ public final class QueryCoordinator {
         pins.start(services.transport());
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
-                case Request.Frame frame -> {
-                    services.dispatcher().recordFrame(frame);
-                    frameService.handleFrame(frame, call);
+                case Request.Frame frame -> frameService.handleFrame(frame, call);
+                case Request.Delegate delegate -> {
+                    frameService.recordDelegation();
+                    services.dispatcher().handleDelegate(delegate, call);
                 }
-                case Request.Delegate delegate -> services.dispatcher().handleDelegate(delegate, call);
                 case Request.SelectIds select -> selectService.handleRequest(select, call);
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
             }

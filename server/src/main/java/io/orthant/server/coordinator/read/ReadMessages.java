@@ -9,7 +9,8 @@ public final class ReadMessages {
             Message.Call.class,
             Message.Reply.class,
             Message.Cancel.class,
-            Message.StallNotice.class,
+            Message.Ping.class,
+            Message.Pong.class,
             Message.RenewPin.class,
             Message.ReleasePin.class);
 

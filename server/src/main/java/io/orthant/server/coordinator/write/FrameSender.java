@@ -1,7 +1,5 @@
 package io.orthant.server.coordinator.write;
 
-import io.orthant.server.coordinator.scatter.StageTimers;
-import io.orthant.server.coordinator.scatter.StageTimers.Stage;
 import io.orthant.server.coordinator.write.WriteMessages.Proposal;
 import io.orthant.server.coordinator.write.WriteMessages.WriteFrame;
 import io.orthant.server.runtime.Environment;
@@ -38,21 +36,11 @@ final class FrameSender {
     private final Transport transport;
     private final LongConsumer unsentAttemptHandler;
     private final Pacer pacer;
-    private final StageTimers timers;
-    private final Stage waitStage;
     private final Map<Destination, FrameStream> streams = new HashMap<>();
     private Map<String, List<Proposal>> pendingProposals = new LinkedHashMap<>();
-    private long oldestArrivalNanos;
 
     /** @param unsentAttemptHandler receives the ID of each attempt that the transport certainly did not send */
-    FrameSender(
-            Environment environment,
-            Transport transport,
-            Pacing pacing,
-            Stage waitStage,
-            LongConsumer unsentAttemptHandler) {
-        this.waitStage = waitStage;
-        timers = new StageTimers(environment.metrics());
+    FrameSender(Environment environment, Transport transport, Pacing pacing, LongConsumer unsentAttemptHandler) {
         this.environment = environment;
         this.transport = transport;
         this.unsentAttemptHandler = unsentAttemptHandler;
@@ -64,15 +52,11 @@ final class FrameSender {
             sendFrame(new Destination(nodeId, Lane.BULK), List.of(proposal));
             return;
         }
-        if (pendingProposals.isEmpty()) {
-            oldestArrivalNanos = environment.loop().getNanoTime();
-        }
         pendingProposals.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(proposal);
         pacer.requestFlush();
     }
 
     private int flushProposals() {
-        timers.recordDuration(waitStage, environment.loop().getNanoTime() - oldestArrivalNanos);
         Map<String, List<Proposal>> proposalsByNode = pendingProposals;
         pendingProposals = new LinkedHashMap<>();
         proposalsByNode.forEach((nodeId, proposals) -> {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
-import io.orthant.server.coordinator.scatter.FailureDetector;
 import io.orthant.server.coordinator.write.WriteMessages.LeaderProbe;
 import io.orthant.server.coordinator.write.WriteMessages.LeaderProbeReply;
 import io.orthant.server.coordinator.write.WriteMessages.ReplicaReport;
@@ -50,7 +49,7 @@ final class LeaderLocator {
     private final EventLoop loop;
     private final Transport transport;
     private final ClusterView view;
-    private final FailureDetector detector;
+    private final PeerMonitor peers;
     private final Pacer probePacer;
 
     /** The latest search of each range that has had one, by first ID. */
@@ -58,17 +57,17 @@ final class LeaderLocator {
 
     private final Map<String, Set<IdInterval>> unsentProbes = new LinkedHashMap<>();
 
-    LeaderLocator(Environment environment, Transport transport, ClusterView view, FailureDetector detector) {
+    LeaderLocator(Environment environment, Transport transport, ClusterView view, PeerMonitor peers) {
         loop = environment.loop();
         probePacer = new Pacer(loop, Pacing.forLeaderProbes(environment.workers()), this::sendProbes);
         this.transport = transport;
         this.view = view;
-        this.detector = detector;
+        this.peers = peers;
     }
 
     void start() {
         transport.register(LeaderProbeReply.class, (nodeId, reply) -> {
-            detector.recordReply(nodeId);
+            peers.recordMessage(nodeId);
             learnReports(nodeId, reply.reports());
         });
     }

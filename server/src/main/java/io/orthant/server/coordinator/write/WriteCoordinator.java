@@ -8,7 +8,6 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.scatter.Scatter;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Operation;
@@ -39,13 +38,22 @@ public final class WriteCoordinator {
     private final WriteService service;
     private final Counter pairCounter;
 
+    public WriteCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
+        this(environment, transport, replicas, view, RelaySelector.DEFAULT_MINIMUM_NODE_COUNT);
+    }
+
+    /** @param relayNodeCount the cluster size from which writes go through relays; tests lower it */
     public WriteCoordinator(
-            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, Scatter scatter) {
+            Environment environment,
+            Transport transport,
+            LocalReplicas replicas,
+            ClusterView view,
+            int relayNodeCount) {
         this.environment = environment;
         this.view = view;
         budget = new WriteBudget(environment.heapBytes());
         producers = new ProducerPool(environment);
-        dispatcher = new WriteDispatcher(environment, transport, view, scatter);
+        dispatcher = new WriteDispatcher(environment, transport, view, relayNodeCount);
         // With one budget, nodes that are full of their own requests would refuse to relay each other's.
         WriteBudget relayBudget = new WriteBudget(environment.heapBytes() / 2);
         service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
@@ -127,7 +135,7 @@ public final class WriteCoordinator {
                 return;
             }
             Write write = new Write(IdInterval.ALL, producer.id(), producer.sequence(), operation);
-            dispatcher.submitWrite(write, null, deadlineNanos, result -> {
+            dispatcher.submitWrite(write, 0, deadlineNanos, result -> {
                 budget.release(charge);
                 if (options.producerId() == null) {
                     producers.releaseProducer(producer);

@@ -3,12 +3,6 @@ package io.orthant.server.coordinator.write;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
-import io.orthant.server.coordinator.scatter.FailureDetector;
-import io.orthant.server.coordinator.scatter.FailureDetector.Health;
-import io.orthant.server.coordinator.scatter.Grid;
-import io.orthant.server.coordinator.scatter.Scatter;
-import io.orthant.server.coordinator.scatter.StageTimers;
-import io.orthant.server.coordinator.scatter.StageTimers.Stage;
 import io.orthant.server.coordinator.write.WriteMessages.Proposal;
 import io.orthant.server.coordinator.write.WriteMessages.Relay;
 import io.orthant.server.coordinator.write.WriteMessages.RelayReply;
@@ -16,7 +10,6 @@ import io.orthant.server.coordinator.write.WriteMessages.ReplicaReply;
 import io.orthant.server.coordinator.write.WriteMessages.Reply;
 import io.orthant.server.coordinator.write.WriteMessages.WriteReplies;
 import io.orthant.server.coordinator.write.WritePart.Attempt;
-import io.orthant.server.coordinator.write.WritePart.NextHop;
 import io.orthant.server.coordinator.write.WriteResult.Cause;
 import io.orthant.server.coordinator.write.WriteResult.Failure;
 import io.orthant.server.placement.ClusterView;
@@ -52,7 +45,7 @@ final class WriteDispatcher {
     private static final long WAITING_CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(140);
 
     /** Above a relay's pause plus a commit, so that a healthy relay is rarely pinged. */
-    private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(100);
+    private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(60);
 
     /** Far above a pause of the sender plus a commit, so that probes do not feed an overload; far below an election. */
     private static final long LATE_REPLY_NANOS = MILLISECONDS.toNanos(200);
@@ -72,17 +65,16 @@ final class WriteDispatcher {
     /** A part sees two fresh probe rounds before it fails, in case its range has just recovered. */
     private static final int MIN_PROBE_ROUNDS = 2;
 
-    /** A root, a row's relay, then a follower that can reach the leader. */
-    private static final int MAX_HOP_COUNT = 3;
+    /** A cell's relay, then a follower that can reach the leader. */
+    private static final int MAX_HOP_COUNT = 2;
 
     private final Environment environment;
     private final EventLoop loop;
     private final Transport transport;
     private final ClusterView view;
-    private final FailureDetector detector;
+    private final PeerMonitor peers;
     private final LeaderLocator locator;
-    private final Grid grid;
-    private final StageTimers timers;
+    private final RelaySelector relays;
     private final FrameSender leaderSender;
     private final FrameSender relaySender;
     private final Counter retryCounter;
@@ -91,28 +83,19 @@ final class WriteDispatcher {
     /** Starts at a random value, so that a reply to an earlier boot matches nothing. */
     private long nextAttemptId;
 
-    WriteDispatcher(Environment environment, Transport transport, ClusterView view, Scatter scatter) {
+    WriteDispatcher(Environment environment, Transport transport, ClusterView view, int relayNodeCount) {
         this.environment = environment;
         this.loop = environment.loop();
         this.transport = transport;
         this.view = view;
-        detector = scatter.detector();
-        grid = scatter.grid();
-        timers = scatter.timers();
-        locator = new LeaderLocator(environment, transport, view, detector);
+        peers = new PeerMonitor(loop, transport);
+        locator = new LeaderLocator(environment, transport, view, peers);
+        relays = new RelaySelector(loop, view, peers, relayNodeCount);
         Workers workers = environment.workers();
-        leaderSender = new FrameSender(
-                environment,
-                transport,
-                Pacing.forWriteFrames(workers),
-                Stage.UPDATE_LEADER_WAIT,
-                this::handleUnsentAttempt);
-        relaySender = new FrameSender(
-                environment,
-                transport,
-                Pacing.forReadFrames(workers),
-                Stage.UPDATE_RELAY_WAIT,
-                this::handleUnsentAttempt);
+        leaderSender =
+                new FrameSender(environment, transport, Pacing.forWriteFrames(workers), this::handleUnsentAttempt);
+        relaySender =
+                new FrameSender(environment, transport, Pacing.forRelayedFrames(workers), this::handleUnsentAttempt);
         retryCounter = Counter.builder("orthant.write.retries")
                 .description("Parts of write requests that were refused or unanswered and dispatched again")
                 .register(environment.metrics());
@@ -128,26 +111,23 @@ final class WriteDispatcher {
     void start() {
         locator.start();
         transport.register(WriteReplies.class, (nodeId, message) -> {
-            detector.recordReply(nodeId);
+            peers.recordMessage(nodeId);
             message.replies().forEach(reply -> handleReply(nodeId, reply));
         });
         transport.addDisconnectListener(this::handleDisconnect);
     }
 
-    /** Applies {@code write} to every range in its interval and calls {@code callback} once. {@code relay} is null on the entry node. */
-    void submitWrite(Write write, @Nullable Relay relay, long deadlineNanos, Consumer<WriteResult> callback) {
+    /** Applies {@code write} to every range in its interval and calls {@code callback} once. */
+    void submitWrite(Write write, int hopCount, long deadlineNanos, Consumer<WriteResult> callback) {
         if (!view.isReady()) {
             callback.accept(WriteResult.ofRejection(write.interval(), Cause.UNAVAILABLE));
             return;
         }
-        WriteRequest request = new WriteRequest(write, relay, loop.getNanoTime(), deadlineNanos, callback);
+        WriteRequest request = new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, callback);
         WritePart whole = request.addPart(write.interval(), write.operation(), false);
         scheduleCheck(request);
-        if (grid.isInUse() && request.isRoot) {
-            whole.nextHop = NextHop.ROW_RELAY;
-        } else if (grid.isInUse() && relay == null && whole.getByteCount() <= WriteBudget.BULK_BYTES) {
-            whole.nextHop = NextHop.ROOT;
-        }
+        whole.usesCellRelay =
+                hopCount == 0 && whole.getByteCount() <= WriteBudget.BULK_BYTES && relays.isRelayed(write.interval());
         dispatchPart(whole);
     }
 
@@ -159,19 +139,17 @@ final class WriteDispatcher {
             failPart(part, part.cause);
             return;
         }
-        if (part.nextHop == NextHop.ROOT
-                && sendToRelay(part, grid.getOwnRow(), grid.getSharedColumn(Grid.Traffic.UPDATES))) {
-            return;
-        }
         Route route = Objects.requireNonNull(view.findRoute(part.interval.firstId()));
         if (route.getInterval().lastId() < part.interval.lastId()) {
             cutPart(part);
             return;
         }
-        if (part.nextHop == NextHop.ROW_RELAY && sendToRelay(part, grid.findRow(route), grid.getOwnColumn())) {
+        String relayNodeId = part.usesCellRelay && canRelay(part.request) ? relays.selectRelay(route) : null;
+        if (relayNodeId != null) {
+            sendPart(part, relayNodeId, true);
             return;
         }
-        if (route.leaderNodeId() == null || detector.isStopped(route.leaderNodeId())) {
+        if (route.leaderNodeId() == null || peers.isSuspected(route.leaderNodeId())) {
             locator.startSearch(route);
         }
         LeaderLocator.Search search = locator.findActiveSearch(route);
@@ -188,31 +166,6 @@ final class WriteDispatcher {
         } else {
             search.awaitNextRound(() -> dispatchPart(part));
         }
-    }
-
-    /** Each candidate gets the part once. Returns false if none is left, so that this node must ask the leaders. */
-    private boolean sendToRelay(WritePart part, int row, int column) {
-        if (part.untriedRelayNodeIds == null) {
-            part.untriedRelayNodeIds = new ArrayList<>(grid.listCandidates(row, column));
-        }
-        String nodeId = canRelay(part.request) ? grid.chooseDelegate(part.untriedRelayNodeIds) : null;
-        if (nodeId == null) {
-            part.nextHop = NextHop.LEADER;
-            part.untriedRelayNodeIds = null;
-            return false;
-        }
-        part.untriedRelayNodeIds.remove(nodeId);
-        sendPart(part, nodeId, true);
-        return true;
-    }
-
-    /** As for reads, only a healthier candidate replaces a relay, so an overload that delays all of them repeats nothing. */
-    private boolean shouldReplaceRelay(WritePart part, String nodeId) {
-        Health health = detector.checkHealth(nodeId);
-        String next = health == Health.HEALTHY || part.untriedRelayNodeIds == null
-                ? null
-                : grid.chooseDelegate(part.untriedRelayNodeIds);
-        return next == null ? health == Health.DOWN : detector.checkHealth(next).compareTo(health) < 0;
     }
 
     private boolean canRelay(WriteRequest request) {
@@ -232,7 +185,7 @@ final class WriteDispatcher {
     private void cutPart(WritePart part) {
         long[] firstIds = getFirstIds(view.getRoutes(part.interval));
         firstIds[0] = part.interval.firstId();
-        PieceInitializer initializer = (piece, _) -> piece.nextHop = part.nextHop;
+        PieceInitializer initializer = (piece, _) -> piece.usesCellRelay = part.usesCellRelay;
         if (part.getByteCount() <= WriteBudget.BULK_BYTES) {
             replacePart(part, firstIds, part.cutOperation(firstIds), initializer);
             return;
@@ -273,9 +226,7 @@ final class WriteDispatcher {
         unansweredAttempts.put(attempt.id(), attempt);
         request.attemptIds.add(attempt.id());
 
-        Relay relay = isRelayed
-                ? new Relay(request.hopCount + 1, part.nextHop == NextHop.ROOT, request.relayDeadlineNanos - now)
-                : null;
+        Relay relay = isRelayed ? new Relay(request.hopCount + 1, request.relayDeadlineNanos - now) : null;
         (isRelayed ? relaySender : leaderSender)
                 .sendProposal(nodeId, new Proposal(attempt.id(), part.toWrite(), relay));
     }
@@ -293,15 +244,13 @@ final class WriteDispatcher {
     private void handleUnsentAttempt(long attemptId) {
         Attempt attempt = takeAttempt(attemptId);
         if (attempt != null && attempt.equals(attempt.part().attempt)) {
-            detector.probeNode(attempt.nodeId(), 0);
-            if (!attempt.isRelayed()) {
-                locator.startSearch(view.getRoutes(attempt.part().interval).getFirst());
-            }
+            peers.suspectNode(attempt.nodeId());
             retryPart(attempt.part(), Cause.UNAVAILABLE);
         }
     }
 
     private void handleDisconnect(String nodeId) {
+        peers.suspectNode(nodeId);
         for (Attempt attempt : List.copyOf(unansweredAttempts.values())) {
             WritePart part = attempt.part();
             if (attempt.nodeId().equals(nodeId) && attempt.equals(part.attempt) && part.isOpen()) {
@@ -317,9 +266,6 @@ final class WriteDispatcher {
         }
         WritePart part = attempt.part();
         boolean isCurrent = attempt.equals(part.attempt);
-        if (isCurrent) {
-            timers.recordDuration(part.nextHop.stage, loop.getNanoTime() - attempt.sentNanos());
-        }
         switch (reply) {
             case ReplicaReply replicaReply -> handleReplicaReply(part, isCurrent, nodeId, replicaReply);
             case RelayReply relayReply -> handleRelayResult(part, isCurrent, relayReply.result());
@@ -384,11 +330,7 @@ final class WriteDispatcher {
             } else {
                 piece.hasUnknownOutcome |= failure.mayApply();
                 piece.cause = failure.cause();
-                piece.allowsFollowerRelay = part.nextHop != NextHop.LEADER;
-                if (part.request.isRoot) {
-                    part.request.recordFailure(piece, failure.cause());
-                    part.request.removePart(piece);
-                }
+                piece.allowsFollowerRelay = part.usesCellRelay;
             }
         });
     }
@@ -426,9 +368,14 @@ final class WriteDispatcher {
                 << Math.min(part.unansweredAttemptCount - 1, MAX_BACKOFF_EXPONENT);
         if (attempt.isRelayed()) {
             if (ageNanos > LATE_RELAY_NANOS) {
-                detector.probeNode(attempt.nodeId(), ageNanos);
+                peers.pingLateNode(attempt.nodeId(), ageNanos);
             }
-            if ((ageNanos > LATE_RELAY_NANOS && shouldReplaceRelay(part, attempt.nodeId())) || ageNanos > resendNanos) {
+            boolean isReplaced = peers.isSuspected(attempt.nodeId())
+                    && !(part.usesCellRelay
+                            && attempt.nodeId()
+                                    .equals(relays.selectRelay(
+                                            view.getRoutes(part.interval).getFirst())));
+            if (isReplaced || ageNanos > resendNanos) {
                 retryPart(part, Cause.TIMEOUT);
             }
         } else if (ageNanos > LATE_REPLY_NANOS) {

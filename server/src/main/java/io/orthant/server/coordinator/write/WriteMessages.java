@@ -29,13 +29,8 @@ public final class WriteMessages {
     public record Proposal(
             long attemptId, Write write, @Nullable Relay relay) {}
 
-    /**
-     * How the receiver coordinates a part.
-     *
-     * @param hopCount the number of relays that the part has reached, the receiver included
-     * @param isRoot whether the receiver passes the pieces to the relays in its column, instead of to their leaders
-     */
-    public record Relay(int hopCount, boolean isRoot, long timeoutNanos) {}
+    /** @param hopCount the number of relays that the part has reached, the receiver included */
+    public record Relay(int hopCount, long timeoutNanos) {}
 
     public record WriteReplies(List<Reply> replies) {}
 
@@ -50,7 +45,7 @@ public final class WriteMessages {
 
     public record RelayReply(long attemptId, WriteResult result) implements Reply {}
 
-    /** Asks for reports of the replicas that overlap {@code intervals}. */
+    /** Asks for reports of the replicas that overlap {@code intervals}. With no intervals it tests liveness. */
     public record LeaderProbe(List<IdInterval> intervals) {}
 
     public record LeaderProbeReply(List<ReplicaReport> reports) {}

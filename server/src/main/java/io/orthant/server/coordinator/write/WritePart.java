@@ -2,12 +2,10 @@ package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.coordinator.scatter.StageTimers.Stage;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.Write;
 import io.orthant.server.replica.tags.TagStep;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,28 +17,12 @@ final class WritePart {
     /** One transmission of a part. */
     record Attempt(long id, WritePart part, String nodeId, boolean isRelayed, long sentNanos) {}
 
-    /** The next node on the way down the grid. */
-    enum NextHop {
-        ROOT(Stage.UPDATE_ROOT_ROUND),
-        ROW_RELAY(Stage.UPDATE_ROW_ROUND),
-        LEADER(Stage.UPDATE_LEADER_ROUND);
-
-        final Stage stage;
-
-        NextHop(Stage stage) {
-            this.stage = stage;
-        }
-    }
-
     final WriteRequest request;
     final IdInterval interval;
     final Operation operation;
 
-    NextHop nextHop = NextHop.LEADER;
-
-    /** The candidates for {@link #nextHop} that have not had this part; null before the first, and for a leader. */
-    @Nullable
-    List<String> untriedRelayNodeIds;
+    /** Whether the relay of the leader's cell should coordinate this part. */
+    boolean usesCellRelay;
 
     /** The attempt whose reply decides the next step. Earlier ones may still be acknowledged. */
     @Nullable

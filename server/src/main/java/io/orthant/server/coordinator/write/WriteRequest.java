@@ -22,9 +22,6 @@ final class WriteRequest {
     /** The number of relays that the request has reached; 0 on the node where it entered. */
     final int hopCount;
 
-    /** Whether this node is the root for the entry node, which repeats the parts that fail here. */
-    final boolean isRoot;
-
     final long deadlineNanos;
 
     /** When relays give up: early enough for their precise results to arrive before the deadline. */
@@ -39,16 +36,10 @@ final class WriteRequest {
     private long count;
     private boolean hasAcknowledgedPart;
 
-    WriteRequest(
-            Write write,
-            WriteMessages.@Nullable Relay relay,
-            long startNanos,
-            long deadlineNanos,
-            Consumer<WriteResult> callback) {
+    WriteRequest(Write write, int hopCount, long startNanos, long deadlineNanos, Consumer<WriteResult> callback) {
         this.producerId = write.producerId();
         this.sequence = write.sequence();
-        this.hopCount = relay == null ? 0 : relay.hopCount();
-        this.isRoot = relay != null && relay.isRoot();
+        this.hopCount = hopCount;
 
         this.deadlineNanos = deadlineNanos;
         this.relayDeadlineNanos = deadlineNanos - (deadlineNanos - startNanos) / 10;

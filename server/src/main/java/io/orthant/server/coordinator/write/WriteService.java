@@ -126,7 +126,7 @@ final class WriteService {
                     false);
             return;
         }
-        dispatcher.submitWrite(write, relay, loop.getNanoTime() + relay.timeoutNanos(), result -> {
+        dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), result -> {
             budget.release(charge);
             replies.addReply(
                     new RelayReply(attemptId, result), result.failures().isEmpty());

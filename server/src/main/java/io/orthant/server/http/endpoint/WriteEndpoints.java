@@ -2,6 +2,7 @@ package io.orthant.server.http.endpoint;
 
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -68,6 +69,8 @@ public final class WriteEndpoints {
                                 Fields.TAG,
                                 Fields.IMPORT_MODE,
                                 Fields.ALLOW_EMPTY,
+                                Fields.ID_COLUMN,
+                                Fields.TAG_COLUMNS,
                                 Fields.PRODUCER_ID,
                                 Fields.SEQUENCE),
                         Execution.AUDITED,
@@ -122,6 +125,7 @@ public final class WriteEndpoints {
                 parameters.require(Fields.IMPORT_FORMAT),
                 idScheme.get(),
                 parameters.find(Fields.TAG),
+                TableColumns.parse(parameters.find(Fields.ID_COLUMN), parameters.find(Fields.TAG_COLUMNS)),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
                 parameters.getOrDefault(Fields.ALLOW_EMPTY, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),

@@ -47,6 +47,8 @@ public final class Fields {
     public static final Field<ImportFormat> IMPORT_FORMAT = Field.ofEnum("format", ImportFormat.class);
     public static final Field<ImportMode> IMPORT_MODE = Field.ofEnum("mode", ImportMode.class);
     public static final Field<Boolean> ALLOW_EMPTY = Field.ofBoolean("allow_empty");
+    public static final Field<String> ID_COLUMN = Field.ofText("id_column");
+    public static final Field<String> TAG_COLUMNS = Field.ofText("tag_columns");
 
     public static final Field<Long> AT_ID = new Field<>("at_id", false, JsonValues::readId);
     public static final Field<Long> RANGE_ID = new Field<>("range_id", false, JsonValues::readId);

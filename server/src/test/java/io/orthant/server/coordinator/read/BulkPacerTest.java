@@ -10,7 +10,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.BulkPacer.Kind;
-import io.orthant.server.coordinator.scatter.FanOut;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;

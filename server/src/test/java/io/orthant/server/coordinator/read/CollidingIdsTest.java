@@ -10,7 +10,7 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.StringUsersResponse;
-import io.orthant.server.coordinator.scatter.FanOut;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.write.WriteOptions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

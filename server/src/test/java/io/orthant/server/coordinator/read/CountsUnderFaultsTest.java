@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.ReadCluster.TestNode;
-import io.orthant.server.coordinator.scatter.FanOut;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.simulated.*;
-import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +44,7 @@ class CountsUnderFaultsTest {
     private long maxLatencyNanos;
 
     static Stream<FanOut> listFanOuts() {
-        return Stream.of(FanOut.DEFAULT, FanOut.ALWAYS_GRID);
+        return Stream.of(FanOut.DEFAULT, FanOut.FORWARD_TREE);
     }
 
     /** Every node, so that the root and the aggregators are among them. */
@@ -94,7 +93,7 @@ class CountsUnderFaultsTest {
     @ParameterizedTest
     @MethodSource("listNodeFaults")
     void failedDelegateIsHedged(Fault fault, String nodeId) {
-        startCluster(3, FanOut.ALWAYS_GRID);
+        startCluster(3, FanOut.FORWARD_TREE);
         checkFault(fault, cluster.getNode(nodeId));
     }
 

@@ -16,9 +16,9 @@ import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
 import java.time.Duration;
@@ -340,8 +340,8 @@ class QueryResultsTest {
                 .allSatisfy(count ->
                         assertThat(simulation.awaitResult(count).count()).isEqualTo(2));
         assertThat(callCount.get())
-                .as("the voters of each range, per batch of 128")
-                .isLessThanOrEqualTo(3 * 3 * RANGE_COUNT);
+                .as("a majority of each range, per batch of 128")
+                .isLessThanOrEqualTo(3 * 2 * RANGE_COUNT);
     }
 
     @Test

@@ -10,9 +10,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.coordinator.scatter.FailureDetector;
-import io.orthant.server.coordinator.scatter.FanOut;
-import io.orthant.server.coordinator.scatter.Scatter;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteMessages;
@@ -27,9 +25,6 @@ import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.ReplicaMessages;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.*;
-import io.orthant.server.simulated.SimulatedMachine;
-import io.orthant.server.simulated.SimulatedProcess;
-import io.orthant.server.simulated.Simulation;
 import io.orthant.server.transport.Transport;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -52,14 +47,10 @@ final class ReadCluster {
     static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(100);
     static final ReadOptions EVERYWHERE = new ReadOptions(IdInterval.ALL, false, 5_000);
 
-    private static final RecordCodec CODEC = new RecordCodec(Stream.of(
-                    ReplicaMessages.TYPES,
-                    PlacementMessages.TYPES,
-                    WriteMessages.TYPES,
-                    ReadMessages.TYPES,
-                    FailureDetector.MESSAGE_TYPES)
-            .flatMap(List::stream)
-            .toList());
+    private static final RecordCodec CODEC = new RecordCodec(
+            Stream.of(ReplicaMessages.TYPES, PlacementMessages.TYPES, WriteMessages.TYPES, ReadMessages.TYPES)
+                    .flatMap(List::stream)
+                    .toList());
 
     record TestNode(
             SimulatedMachine machine,
@@ -225,14 +216,12 @@ final class ReadCluster {
                 isAutomatic);
         ReplicaHost replicas = new ReplicaHost(environment, transport, false);
         Placement placement = new Placement(environment, transport, replicas, options);
-        Scatter scatter = Scatter.create(environment, transport, placement.getView(), fanOut);
-        WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView(), scatter);
-        QueryCoordinator queries = new QueryCoordinator(environment, transport, replicas, placement.getView(), scatter);
+        WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView());
+        QueryCoordinator queries = new QueryCoordinator(environment, transport, replicas, placement.getView(), fanOut);
         TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);
         environment.loop().execute(() -> {
             placement.start();
             replicas.start();
-            scatter.start();
             writes.start();
             queries.start();
             tags.start();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
-import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
@@ -34,7 +34,7 @@ class StalledDelegateTest {
         cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 50L << 20);
         simulation.runFor(Duration.ofSeconds(15));
         simulation.getNetwork().setObserver((_, _, _, message, _) -> {
-            if (message instanceof Message.StallNotice) {
+            if (message instanceof Message.Reply reply && reply.isStallNotice()) {
                 stallNoticeCount++;
             }
         });

@@ -13,10 +13,10 @@ import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.replica.Operation;
@@ -235,7 +235,7 @@ class TagVersionsInReadsTest {
 
     /** The entry node holds no replica, so all its frames cross the network. */
     private void startCluster(boolean usesDelegates) {
-        cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.ALWAYS_GRID : FanOut.DEFAULT)
+        cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.FORWARD_TREE : FanOut.DEFAULT)
                 .createRanges(RANGE_COUNT, RANGE_SIZE);
         simulation = cluster.simulation;
         entry = cluster.nodes.getLast();

@@ -2,10 +2,9 @@ package io.orthant.server.coordinator.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.scatter.FailureDetector;
-import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.coordinator.write.WriteMessages;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.Simulation;
@@ -33,7 +32,7 @@ class ZoneLossTest {
     private final ReadCluster cluster = new ReadCluster(1, CLUSTER_SIZE, FanOut.DEFAULT, true, 3);
     private final Simulation simulation = cluster.simulation;
 
-    private record Delegate(String nodeId, boolean isRoot) {}
+    private record Delegate(String nodeId, Request.DelegateRole role) {}
 
     private final Set<Delegate> delegates = new HashSet<>();
 
@@ -52,7 +51,6 @@ class ZoneLossTest {
                         nodeId -> cluster.getZone(nodeId).equals(lostZone)));
         List<String> survivors = nodeIdsByLoss.getOrDefault(false, List.of());
         observeTraffic(_ -> true);
-        cluster.nodes.forEach(node -> simulation.awaitResult(node.queries().count("a", ReadCluster.EVERYWHERE)));
         runLoad(survivors);
         Set<Delegate> warmDelegates = Set.copyOf(delegates);
         probeCountsByNodeId.clear();
@@ -79,7 +77,8 @@ class ZoneLossTest {
 
     private List<String> findDelegateZones(List<String> entryNodeIds) {
         delegates.clear();
-        runLoad(entryNodeIds);
+        entryNodeIds.forEach(nodeId ->
+                simulation.awaitResult(cluster.getNode(nodeId).queries().count("a", ReadCluster.EVERYWHERE)));
         return delegates.stream()
                 .map(delegate -> cluster.getZone(delegate.nodeId()))
                 .toList();
@@ -91,10 +90,10 @@ class ZoneLossTest {
                 return;
             }
             if (message instanceof Message.Call call && call.request() instanceof Request.Delegate request) {
-                delegates.add(new Delegate(receiver, request.isRoot()));
-            } else if (message instanceof FailureDetector.Ping || message instanceof WriteMessages.LeaderProbe) {
+                delegates.add(new Delegate(receiver, request.role()));
+            } else if (message instanceof Message.Ping || message instanceof WriteMessages.LeaderProbe) {
                 probeCountsByNodeId.merge(receiver, 1, Integer::sum);
-            } else if (message instanceof Message.StallNotice) {
+            } else if (message instanceof Message.Reply reply && reply.isStallNotice()) {
                 stallNoticeCount++;
             }
         });

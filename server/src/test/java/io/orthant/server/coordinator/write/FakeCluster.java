@@ -6,9 +6,6 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.coordinator.scatter.FailureDetector;
-import io.orthant.server.coordinator.scatter.FanOut;
-import io.orthant.server.coordinator.scatter.Scatter;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.NodeState;
@@ -80,11 +77,8 @@ final class FakeCluster {
 
     private final List<NodeInfo> nodes = new ArrayList<>();
 
-    FakeCluster(long seed, int nodeCount, int rangeCount, FanOut fanOut) {
-        simulation = new Simulation(
-                seed,
-                new RecordCodec(Stream.concat(WriteMessages.TYPES.stream(), FailureDetector.MESSAGE_TYPES.stream())
-                        .toList()));
+    FakeCluster(long seed, int nodeCount, int rangeCount, int relayNodeCount) {
+        simulation = new Simulation(seed, new RecordCodec(WriteMessages.TYPES));
         for (int index = 0; index < nodeCount; index++) {
             String nodeId = "n" + index;
             machines.put(nodeId, simulation.addMachine(nodeId));
@@ -104,15 +98,12 @@ final class FakeCluster {
         }
         machines.forEach((nodeId, machine) -> {
             SimulatedProcess process = machine.startProcess();
-            ClusterView view = createView();
-            Scatter scatter = Scatter.create(process.getEnvironment(), process.getTransport(), view, fanOut);
-            scatter.start();
             WriteCoordinator coordinator = new WriteCoordinator(
                     process.getEnvironment(),
                     process.getTransport(),
                     createReplicas(nodeId, process.getEnvironment().loop()),
-                    view,
-                    scatter);
+                    createView(),
+                    relayNodeCount);
             coordinator.start();
             coordinators.put(nodeId, coordinator);
         });

@@ -11,7 +11,6 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.scatter.FanOut;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -286,7 +285,7 @@ class WriteCoordinatorTest {
     }
 
     private void startCluster(long seed, boolean usesRelays) {
-        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? FanOut.ALWAYS_GRID : FanOut.DEFAULT);
+        cluster = new FakeCluster(seed, NODE_COUNT, RANGE_COUNT, usesRelays ? 1 : Integer.MAX_VALUE);
         simulation = cluster.simulation;
         entry = cluster.coordinators.get("n8");
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.coordinator.scatter.FanOut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +24,7 @@ class WriteFanOutTest {
     @Test
     void relaysShareFramesAndLimitConnections() {
         int nodeCount = 200;
-        FakeCluster cluster = new FakeCluster(1, nodeCount, RANGE_COUNT, FanOut.DEFAULT);
+        FakeCluster cluster = new FakeCluster(1, nodeCount, RANGE_COUNT, RelaySelector.DEFAULT_MINIMUM_NODE_COUNT);
         Map<String, Set<String>> receiversBySender = new HashMap<>();
         AtomicLong frameCount = new AtomicLong();
         cluster.simulation.getNetwork().setObserver((sender, receiver, _, message, _) -> {

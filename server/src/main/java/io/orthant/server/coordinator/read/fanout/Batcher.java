@@ -4,8 +4,6 @@ import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
-import io.orthant.server.coordinator.scatter.StageTimers;
-import io.orthant.server.coordinator.scatter.StageTimers.Stage;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Pacer;
@@ -16,33 +14,44 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Groups queries of equal scope and mode into batches. An idle node starts a query at once. The pause after a batch grows
- * with the square of the unfinished ones, so batches grow with the load. Only the event loop may call it.
+ * Groups the queries of each scope into batches. An idle node starts a query at once; queries wait only while the node
+ * is busy with earlier batches, so batches grow with the load. Only the event loop may call it.
  */
 final class Batcher {
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
 
-    /** With this many unfinished batches, the pause is that of {@link Pacing#forReadFrames}. */
-    private static final int USUAL_UNFINISHED_COUNT = 3;
+    /**
+     * Above this many unfinished batches the pause grows in proportion. Hedged batches hold no slot, so late nodes would
+     * otherwise get the usual rate of frames and the hedges too. See journal/scale-runs.md.
+     */
+    private static final int USUAL_UNFINISHED_COUNT = 6;
 
-    private record Key(Scope scope, Query.Mode mode) {}
-
-    private final class QueryQueue {
-        final Key key;
+    private final class ScopeQueue {
+        final Scope scope;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
-        final Pacer pacer = new Pacer(loop, pacing, this::startBatch);
+        final Pacer pacer = new Pacer(loop, pacing, this::flush);
+        int inFlightCount;
+        /** Includes the batches that have released their slots. */
         int unfinishedCount;
-        long oldestArrivalNanos;
 
-        QueryQueue(Key key) {
-            this.key = key;
+        boolean hasExtraSlot;
+
+        ScopeQueue(Scope scope) {
+            this.scope = scope;
         }
 
-        /** Returns the number of messages that delay the next batch. */
-        int startBatch() {
+        /** Returns the number of messages that delay the next flush. */
+        int flush() {
+            boolean isHeld = isInBurst() && queries.size() < MAX_BATCH_SIZE;
+            if (!hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
+                return 0;
+            }
+            hasExtraSlot = false;
+            int queuedCount = queries.size();
             List<Query> taken = new ArrayList<>();
             while (taken.size() < MAX_BATCH_SIZE && !queries.isEmpty()) {
                 Query query = queries.remove();
@@ -52,60 +61,85 @@ final class Batcher {
                     taken.add(query);
                 }
             }
-            double load = (double) unfinishedCount++ / USUAL_UNFINISHED_COUNT;
+            if (burstGate != null) {
+                burstGate.recordStart(queuedCount - queries.size(), taken.size());
+            }
             if (taken.isEmpty()) {
-                finishBatch();
+                if (inFlightCount == 0) {
+                    queuesByScope.remove(scope, this);
+                }
                 return 0;
             }
-            long startNanos = loop.getNanoTime();
-            timers.recordDuration(waitStage, startNanos - oldestArrivalNanos);
-            int messageCount = batchStarter.applyAsInt(new Batch(taken, () -> {
-                timers.recordDuration(roundStage, loop.getNanoTime() - startNanos);
-                finishBatch();
-            }));
-            if (queries.isEmpty()) {
-                return (int) (messageCount * load * load);
+            inFlightCount++;
+            unfinishedCount++;
+            if (!queries.isEmpty()) {
+                pacer.requestFlush();
             }
-            pacer.requestFlush();
-            return 0;
+            Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), Batcher.this::isInBurst);
+            batch.setCompletionListener(() -> unfinishedCount--);
+            int messageCount = batchStarter.applyAsInt(batch);
+            return messageCount > maxUnpacedMessageCount
+                    ? Math.max(messageCount, messageCount * unfinishedCount / USUAL_UNFINISHED_COUNT)
+                    : 0;
         }
 
-        void finishBatch() {
-            if (--unfinishedCount == 0 && queries.isEmpty()) {
-                queues.remove(key, this);
+        void releaseSlot(int queryCount) {
+            if (burstGate != null) {
+                burstGate.recordEnd(queryCount);
+            }
+            inFlightCount--;
+            if (inFlightCount == 0 || !queries.isEmpty()) {
+                pacer.requestFlush();
             }
         }
     }
 
     private final EventLoop loop;
     private final Pacing pacing;
-    private final StageTimers timers;
-    private final Stage waitStage;
-    private final Stage roundStage;
+    private final @Nullable BurstGate burstGate;
+    private final int maxInFlightCount;
+    private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
-    private final Map<Key, QueryQueue> queues = new HashMap<>();
+    private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
 
-    /** @param batchStarter returns the number of messages that it has sent */
-    Batcher(Environment environment, Stage waitStage, Stage roundStage, ToIntFunction<Batch> batchStarter) {
-        this.waitStage = waitStage;
-        this.roundStage = roundStage;
-        timers = new StageTimers(environment.metrics());
+    /**
+     * @param isEntry whether queries come from clients. At a delegate, every late node would look like a burst, and a burst
+     *     suspends hedging
+     * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
+     * @param batchStarter returns the number of messages that it has sent
+     */
+    Batcher(
+            Environment environment,
+            boolean isEntry,
+            int maxInFlightCount,
+            int maxUnpacedMessageCount,
+            ToIntFunction<Batch> batchStarter) {
+        this.maxInFlightCount = maxInFlightCount;
+        this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
         pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
+        burstGate = isEntry ? new BurstGate(loop, this::startExtraBatches) : null;
     }
 
     /** The caller bounds the number of unfinished queries. */
     void submitQuery(Query query) {
-        if (!query.mode().isShared()) {
-            int _ = batchStarter.applyAsInt(new Batch(List.of(query), () -> {}));
-            return;
-        }
-        QueryQueue queue = queues.computeIfAbsent(new Key(query.scope(), query.mode()), QueryQueue::new);
-        if (queue.queries.isEmpty()) {
-            queue.oldestArrivalNanos = loop.getNanoTime();
-        }
+        ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
         queue.queries.add(query);
+        if (burstGate != null) {
+            burstGate.recordArrival();
+        }
         queue.pacer.requestFlush();
+    }
+
+    private void startExtraBatches() {
+        for (ScopeQueue queue : queuesByScope.values()) {
+            queue.hasExtraSlot = true;
+            queue.pacer.requestFlush();
+        }
+    }
+
+    private boolean isInBurst() {
+        return burstGate != null && burstGate.isInBurst();
     }
 }

@@ -1,77 +1,98 @@
 package io.orthant.server.coordinator.read.fanout;
 
-import io.orthant.server.coordinator.read.protocol.Scope;
-import io.orthant.server.coordinator.read.quorum.Hop.Attempt;
-import io.orthant.server.coordinator.scatter.FailureDetector;
-import io.orthant.server.coordinator.scatter.FailureDetector.Health;
-import io.orthant.server.coordinator.scatter.Scatter;
+import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one round for one slice, and the choice of the next delegate. */
 final class SliceRead {
-    final Scope scope;
+    /** After this many delegates have failed or are late, the node reads the slice itself (I7). */
+    private static final int MAX_DELEGATE_ATTEMPTS = 3;
+
+    final Slicer.Slice slice;
     boolean isDone;
 
-    private final Scatter scatter;
-    private final List<String> untriedNodeIds;
+    private final Delegator delegator;
     private final List<Attempt> attempts = new ArrayList<>(1);
 
-    /** @param candidates in order of preference, and in different zones */
-    SliceRead(Scatter scatter, Scope scope, List<String> candidates) {
-        this.scatter = scatter;
-        this.scope = scope;
-        untriedNodeIds = new ArrayList<>(candidates);
+    SliceRead(Delegator delegator, Slicer.Slice slice) {
+        this.delegator = delegator;
+        this.slice = slice;
     }
 
     void addAttempt(Attempt attempt) {
         attempts.add(attempt);
-        untriedNodeIds.remove(attempt.getNodeId());
     }
 
-    boolean isOnSchedule() {
-        return isDone || (attempts.getLast().isAwaited() && !attempts.getLast().isStalled());
-    }
-
-    /**
-     * Returns the node that should get the slice in addition to the earlier ones, or null if the round should wait. It must be
-     * healthier than those, so an overload that delays all candidates repeats nothing. The last resort is this node (I7).
-     */
+    /** Returns the node that should get the slice in addition to the earlier ones, or null if the round should wait. */
     @Nullable
-    String chooseDelegate(String ownNodeId) {
-        if (indicatesLostMajority()) {
+    String chooseSubstitute() {
+        Attempt latest = attempts.getLast();
+        if (!latest.isOpen()) {
+            return chooseDelegate(Set.of());
+        }
+        if (attempts.size() > MAX_DELEGATE_ATTEMPTS) {
             return null;
         }
-        Health bestOpenHealth = Health.DOWN;
-        for (Attempt attempt : attempts) {
-            if (attempt.isOpen() && !attempt.isStalled() && !attempt.isOverdue()) {
-                Health health = scatter.detector().checkHealth(attempt.getNodeId());
-                bestOpenHealth = health.compareTo(bestOpenHealth) < 0 ? health : bestOpenHealth;
+        if (!latest.isAwaited()) {
+            return chooseDelegate(findStalledDomains());
+        }
+        if (!latest.isStalled()) {
+            return null;
+        }
+        Set<String> stalledDomains = findStalledDomains();
+        if (indicatesLostMajority(stalledDomains)) {
+            return null;
+        }
+        String nodeId = chooseDelegate(stalledDomains);
+        return stalledDomains.contains(delegator.getFailureDomain(nodeId)) ? null : nodeId;
+    }
+
+    /** Returns whether this node has no working delegate in two failure domains, which the loss of one cannot explain. */
+    boolean isCutOff() {
+        Attempt latest = attempts.getLast();
+        if (!latest.isStalled() && !delegator.isStopped(latest.getNodeId())) {
+            return false;
+        }
+        Set<String> failedDomains = findStalledDomains();
+        if (indicatesLostMajority(failedDomains)) {
+            return false;
+        }
+        for (String nodeId : List.of(latest.getNodeId(), delegator.getUsualDelegate(slice))) {
+            if (delegator.isStopped(nodeId)) {
+                failedDomains.add(delegator.getFailureDomain(nodeId));
             }
         }
-        String nodeId = scatter.grid().chooseDelegate(untriedNodeIds);
-        if (nodeId != null) {
-            return scatter.detector().checkHealth(nodeId).compareTo(bestOpenHealth) < 0 ? nodeId : null;
+        // A stalled request is the latest only if no candidate in another domain responds.
+        return latest.isStalled() || failedDomains.size() > 1;
+    }
+
+    /** If delegates in two domains miss the same majority, further ones would only add load. */
+    private static boolean indicatesLostMajority(Set<String> stalledDomains) {
+        return stalledDomains.size() > 1;
+    }
+
+    private String chooseDelegate(Set<String> excludedDomains) {
+        if (attempts.size() >= MAX_DELEGATE_ATTEMPTS) {
+            return delegator.nodeId;
         }
-        boolean isReadingItself = attempts.stream()
-                .anyMatch(attempt -> attempt.isOpen() && attempt.getNodeId().equals(ownNodeId));
-        return bestOpenHealth == Health.DOWN && !isReadingItself ? ownNodeId : null;
+        return delegator.chooseDelegate(
+                slice,
+                nodeId -> attempts.stream()
+                                .noneMatch(attempt -> attempt.getNodeId().equals(nodeId))
+                        && !excludedDomains.contains(delegator.getFailureDomain(nodeId)));
     }
 
-    /** Returns whether the candidates of two zones have failed this node, which the loss of one zone cannot explain. */
-    boolean isCutOff() {
-        FailureDetector detector = scatter.detector();
-        long failedCount = untriedNodeIds.stream().filter(detector::isStopped).count()
-                + attempts.stream()
-                        .filter(attempt -> attempt.isStalled() || detector.isStopped(attempt.getNodeId()))
-                        .count();
-        return failedCount > 1 && !indicatesLostMajority();
-    }
-
-    /** If delegates in two zones miss the same majority, further ones would only add load. */
-    private boolean indicatesLostMajority() {
-        return attempts.size() > 1
-                && attempts.stream().filter(Attempt::isStalled).count() > 1;
+    private Set<String> findStalledDomains() {
+        Set<String> domains = new HashSet<>();
+        for (Attempt attempt : attempts) {
+            if (attempt.isStalled()) {
+                domains.add(delegator.getFailureDomain(attempt.getNodeId()));
+            }
+        }
+        return domains;
     }
 }

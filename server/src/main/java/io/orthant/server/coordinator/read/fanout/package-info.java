@@ -1,2 +1,5 @@
-/** Keeps the messages per query few: batches concurrent queries, and in a large cluster passes them down the grid. */
+/**
+ * Keeps the number of messages per query low: batching of concurrent queries, and in large clusters their delegation to
+ * a few aggregators. See journal/fan-out.md.
+ */
 package io.orthant.server.coordinator.read.fanout;

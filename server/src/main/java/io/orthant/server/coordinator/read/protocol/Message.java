@@ -5,12 +5,30 @@ public sealed interface Message {
     /** The receiver ignores a repeated {@code callId} while it works on the first. */
     record Call(long callId, long timeoutNanos, Request request) implements Message {}
 
-    record Reply(long callId, Response response) implements Message {}
+    record Reply(long callId, Response response) implements Message {
+        /**
+         * Says that the sender cannot reach the nodes that a call needs, but keeps trying. It has the complement of the call's
+         * ID. No call has a negative one, so version 0.1.0 ignores the notice.
+         */
+        public static Reply createStallNotice(long callId) {
+            return new Reply(~callId, new Response.Refusal());
+        }
 
-    /** Says that the sender cannot reach the nodes that a call needs, but keeps trying. Probes cannot show that. */
-    record StallNotice(long callId) implements Message {}
+        public boolean isStallNotice() {
+            return callId < 0;
+        }
+
+        public long getTargetCallId() {
+            return isStallNotice() ? ~callId : callId;
+        }
+    }
 
     record Cancel(long callId) implements Message {}
+
+    /** A probe of the failure detector; {@code sentNanos} is on the sender's clock. */
+    record Ping(long sentNanos) implements Message {}
+
+    record Pong(long sentNanos) implements Message {}
 
     /** Restarts the expiry period of the versions that are pinned under {@code pinId}. */
     record RenewPin(long pinId) implements Message {}

@@ -1,7 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.coordinator.read.quorum.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +11,8 @@ public sealed interface Request {
      *
      * @param bounds a range is evaluated inside these bounds, whatever the bounds of its target
      * @param targets in ascending order
-     * @param sharedJobCount the number of cheap counts in the batch, also if this node only attests for them
      */
-    record Frame(List<Job> jobs, IdInterval bounds, boolean isBulk, List<Target> targets, int sharedJobCount)
-            implements Request {}
+    record Frame(List<Job> jobs, IdInterval bounds, boolean isBulk, List<Target> targets) implements Request {}
 
     /**
      * A range as the coordinator knows it; the node sends a route if it knows otherwise.
@@ -28,9 +25,18 @@ public sealed interface Request {
     /**
      * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
      *
-     * @param isRoot whether the receiver delegates the slices of {@code scope} in turn, instead of asking the replicas
+     * @param width the number of delegates over which the sender assumes that requests for this scope are spread
      */
-    record Delegate(List<Job> jobs, Scope scope, Query.Mode mode, boolean isRoot) implements Request {}
+    record Delegate(List<Job> jobs, Scope scope, DelegateRole role, int width) implements Request {}
+
+    enum DelegateRole {
+        /** May delegate slices of the scope in turn. */
+        ROOT,
+        /** Asks the replicas, and returns sums. */
+        AGGREGATOR,
+        /** Asks the replicas at low priority, and also returns the result of each range. */
+        BULK_AGGREGATOR
+    }
 
     /** Asks for the first IDs of {@code expression} at or above {@code fromId} in a pinned version. */
     record SelectIds(

@@ -18,7 +18,8 @@ public sealed interface Response {
             List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes, int busyPermille)
             implements Response {}
 
-    record DelegateResult(List<JobResult> results) implements Response {}
+    /** {@code width} is the number of delegates that the current request rate calls for. */
+    record DelegateResult(List<JobResult> results, int width) implements Response {}
 
     /**
      * Part of an audience.

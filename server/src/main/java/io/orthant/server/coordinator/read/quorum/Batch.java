@@ -5,17 +5,27 @@ import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Queries with one scope and mode that travel together. All of them began before the batch was formed. */
 public final class Batch {
     private final List<Query> queries;
     private final List<Job> jobs;
     private final long deadlineNanos;
-    private final Runnable completionListener;
+    private final BooleanSupplier isInBurst;
+    private @Nullable Runnable slotReleaser;
+    private Runnable completionListener = () -> {};
 
-    public Batch(List<Query> queries, Runnable completionListener) {
+    /** Creates a batch that holds no slot. */
+    public Batch(Query query) {
+        this(List.of(query), () -> {}, () -> false);
+    }
+
+    public Batch(List<Query> queries, Runnable slotReleaser, BooleanSupplier isInBurst) {
+        this.isInBurst = isInBurst;
         this.queries = queries;
-        this.completionListener = completionListener;
+        this.slotReleaser = slotReleaser;
         jobs = new ArrayList<>(queries.size());
         long latest = queries.getFirst().deadlineNanos();
         for (Query query : queries) {
@@ -23,6 +33,10 @@ public final class Batch {
             latest = query.deadlineNanos() - latest > 0 ? query.deadlineNanos() : latest;
         }
         deadlineNanos = latest;
+    }
+
+    public void setCompletionListener(Runnable listener) {
+        completionListener = listener;
     }
 
     public List<Job> getJobs() {
@@ -41,6 +55,11 @@ public final class Batch {
         return deadlineNanos;
     }
 
+    /** Returns whether this coordinator is serving a burst, which may have begun after this batch. */
+    public boolean isInBurst() {
+        return isInBurst.getAsBoolean();
+    }
+
     public boolean isAbandoned(long now) {
         for (Query query : queries) {
             if (now - query.deadlineNanos() < 0 && !query.isAbandoned().getAsBoolean()) {
@@ -50,15 +69,19 @@ public final class Batch {
         return true;
     }
 
-    /** Tells the callers that this node seems cut off, so that they also try a node in another zone. */
-    public void reportStall() {
-        queries.forEach(query -> query.stallListener().run());
+    /** Lets the next batch start, because this one has ended or waits for a failure rather than for capacity. */
+    public void releaseSlot() {
+        Runnable releaser = slotReleaser;
+        slotReleaser = null;
+        if (releaser != null) {
+            releaser.run();
+        }
     }
 
     /** Passes each query its result; {@code results} is in the order of the jobs. */
     public void complete(List<JobResult> results) {
         completionListener.run();
-
+        releaseSlot();
         for (int index = 0; index < queries.size(); index++) {
             queries.get(index).callback().accept(results.get(index));
         }

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
  * A job to run over a scope.
  *
  * @param isAbandoned returns true once nobody waits for the result; {@code callback} still runs, exactly once
- * @param stallListener runs if this node seems cut off from the nodes that the query needs
  */
 public record Query(
         Job job,
@@ -18,17 +17,7 @@ public record Query(
         Mode mode,
         long deadlineNanos,
         BooleanSupplier isAbandoned,
-        Consumer<JobResult> callback,
-        Runnable stallListener) {
-    public Query(
-            Job job,
-            Scope scope,
-            Mode mode,
-            long deadlineNanos,
-            BooleanSupplier isAbandoned,
-            Consumer<JobResult> callback) {
-        this(job, scope, mode, deadlineNanos, isAbandoned, callback, () -> {});
-    }
+        Consumer<JobResult> callback) {
 
     public enum Mode {
         /** Interactive and cheap, so it shares frames with other queries. */
@@ -39,16 +28,12 @@ public record Query(
         ITEMIZED,
         /** Like {@link #ITEMIZED}, but evaluated only when no interactive work waits. */
         BULK,
-        /** Like {@link #BULK}, for a cheap job without a pin. It shares frames with others. */
+        /** Like {@link #BULK}, for a cheap job without a pin. In a large cluster it shares frames with others. */
         SHARED_BULK;
 
         /** Returns the mode of the same priority that has a round of its own. */
         public Mode toUnshared() {
             return isBulk() ? BULK : ITEMIZED;
-        }
-
-        public boolean isShared() {
-            return this == SHARED || this == SHARED_BULK;
         }
 
         public boolean isBulk() {

@@ -1,39 +1,82 @@
 package io.orthant.server.coordinator.read.quorum;
 
 import io.micrometer.core.instrument.Counter;
+import io.orthant.server.coordinator.read.rpc.FailureDetector;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
-import io.orthant.server.coordinator.scatter.Scatter;
-import io.orthant.server.coordinator.scatter.Ticker;
+import io.orthant.server.coordinator.read.rpc.Ticker;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Runs batches directly against the replicas. Only the event loop may call it. */
 public final class QuorumReader {
     final EventLoop loop;
     final ClusterView view;
     final Ticker ticker;
-    final Hop hop;
+    final FailureDetector detector;
+    final HedgePolicy hedgePolicy;
     final Counter retryCounter;
-    final Counter followerCounter;
-    private final Scatter scatter;
+    final EvaluatorBalancer balancer;
+    final NodeBacklogs backlogs;
 
-    public QuorumReader(Environment environment, ClusterView view, Scatter scatter, RpcClient rpc) {
+    /**
+     * By range ID, the node whose evaluation was last accepted after a retry. While a leader is paused, only the follower
+     * with the highest commit index satisfies rule F, and finding it again would cost every query a round trip.
+     */
+    final Map<Long, String> fallbackEvaluators = new HashMap<>();
+
+    private final int maxDirectNodeCount;
+    private long capacityCheckNanos = -1;
+    private boolean hadSpareCapacity;
+
+    /** In a cluster of up to {@code maxDirectNodeCount} nodes, every node coordinates its own queries. */
+    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, int maxDirectNodeCount) {
+        this.maxDirectNodeCount = maxDirectNodeCount;
         this.view = view;
-        this.scatter = scatter;
+        hedgePolicy = new HedgePolicy(
+                rpc, new ReplicaHedgeRule(rpc.getDetector(), this::hasSpareCapacity), environment.metrics());
         loop = environment.loop();
-        ticker = scatter.ticker();
-        hop = new Hop(scatter, rpc, environment.metrics(), true);
+        balancer = new EvaluatorBalancer(environment, rpc);
+        backlogs = new NodeBacklogs(environment.nodeId(), balancer, rpc.getDetector());
+        ticker = rpc.getTicker();
+        detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");
-        followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
+    }
+
+    /**
+     * Returns whether this node's own requests show the backlog of the nodes that it asks. As one of many coordinators it
+     * would divert on noise, and fill the followers' caches for nothing (journal/evaluator-choice.md).
+     */
+    boolean seesBacklogs() {
+        return view.getNodes().size() > maxDirectNodeCount;
+    }
+
+    boolean hasLongBacklog(String nodeId) {
+        return seesBacklogs() && backlogs.hasLongBacklog(nodeId, loop.getNanoTime());
+    }
+
+    boolean hasComparableBacklog(String nodeId, String lateNodeId) {
+        return seesBacklogs() && backlogs.hasComparableBacklog(nodeId, lateNodeId, loop.getNanoTime());
+    }
+
+    /** Computed once per tick, since in an overload hundreds of late requests ask on each. */
+    private boolean hasSpareCapacity() {
+        if (capacityCheckNanos != ticker.getObservedNanos()) {
+            capacityCheckNanos = ticker.getObservedNanos();
+            hadSpareCapacity = seesBacklogs() && backlogs.hasSpareCapacity(loop.getNanoTime());
+        }
+        return hadSpareCapacity;
     }
 
     /** Starts a round for {@code batch}, and returns the number of messages that this took. */
     public int startBatch(Batch batch) {
-        return new Round(this, batch).start();
+        return startBatch(batch, () -> {});
     }
 
-    EvaluatorChoice createChoice() {
-        return new EvaluatorChoice(scatter.detector()::checkHealth, scatter.scores()::getScore);
+    /** {@code stallListener} runs repeatedly while a majority of the voters of some range is silent. */
+    public int startBatch(Batch batch, Runnable stallListener) {
+        return new Round(this, batch, stallListener).start();
     }
 }

@@ -5,21 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Tile;
-import io.orthant.server.coordinator.read.quorum.Hop.Attempt;
-import io.orthant.server.coordinator.scatter.FailureDetector.Health;
+import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
+import io.orthant.server.coordinator.read.rpc.FailureDetector.Health;
 import io.orthant.server.placement.Route;
 import io.orthant.server.replica.Attestation;
 import io.orthant.server.replica.RangeDescriptor;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one round on one range, and the choice of whom to ask next. */
 final class RangeRead {
-    /** Enough for a reply to refute a verdict that dates from an earlier outage. */
+    /** Enough for a probe to refute a verdict that dates from an earlier outage. */
     private static final long STOPPED_GRACE_NANOS = MILLISECONDS.toNanos(50);
 
     /** Enough for a refused connection to be retried and for a stale route to be refreshed. */
@@ -32,6 +30,8 @@ final class RangeRead {
     private static final int IMMEDIATE_PASS_COUNT = 3;
 
     private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final int STOPPED_RANK = 3;
 
     private final QuorumReader reader;
     private final Evidence evidence;
@@ -89,95 +89,166 @@ final class RangeRead {
     }
 
     /** Returns whether too few voters respond for a majority. That precedes {@link #hasLostMajority} by over a second. */
-    boolean isStalled(EvaluatorChoice choice) {
-        return getAgeNanos() >= STOPPED_GRACE_NANOS && !isMajority(voter -> !isStopped(voter.nodeId(), choice));
+    boolean isStalled() {
+        return reader.ticker.getObservedNanos() - startNanos >= STOPPED_GRACE_NANOS
+                && getConfiguration().getVoters().stream()
+                                .filter(voter -> !isStopped(voter.nodeId()))
+                                .count()
+                        < getConfiguration().getQuorumSize();
     }
 
-    boolean hasLostMajority(EvaluatorChoice choice) {
-        return getAgeNanos() >= DOWN_GRACE_NANOS
-                && !isMajority(voter -> choice.getHealth(voter.nodeId()) != Health.DOWN && !hasRefused(voter));
+    boolean hasLostMajority() {
+        long ageNanos = reader.ticker.getObservedNanos() - startNanos;
+        if (ageNanos < DOWN_GRACE_NANOS) {
+            return false;
+        }
+        int usableCount = 0;
+        for (Member voter : getConfiguration().getVoters()) {
+            boolean hasRefused =
+                    ageNanos >= UNATTESTED_GRACE_NANOS && evidence.hasReply(voter.nodeId()) && !hasAttested(voter);
+            usableCount += reader.detector.isDown(voter.nodeId()) || hasRefused ? 0 : 1;
+        }
+        return usableCount < getConfiguration().getQuorumSize();
     }
 
     /**
-     * Returns the node that should evaluate in a retry, or null if the round should wait.
+     * Returns the node that should evaluate next, or null if the round should wait.
      *
      * @param hasCandidate whether an evaluation awaits attestations; once a majority has attested, it has failed
      */
     @Nullable
-    String chooseNextEvaluator(boolean hasCandidate, EvaluatorChoice choice) {
-        if (hasAwaited(evaluatorAttempts) || (hasCandidate && !isMajority(this::hasAttested))) {
+    String chooseEvaluator(boolean hasCandidate, long toleratedSilenceNanos, long now) {
+        if (hasAwaited(evaluatorAttempts) || (hasCandidate && !hasMajorityAttested())) {
             return null;
         }
-        boolean skipsStopped = isAwaitingLateNode(choice);
-        Optional<String> best = getConfiguration().getVoters().stream()
-                .filter(voter -> !hasOpen(evaluatorAttempts, voter.nodeId())
-                        && !(skipsStopped && isStopped(voter.nodeId(), choice)))
-                .min(Comparator.<Member>comparingLong(voter -> getPenalty(voter.nodeId(), choice))
-                        .thenComparingLong(voter -> hasCandidate ? -getFreshness(voter) : 0)
-                        .thenComparingDouble(voter -> choice.estimateFinish(voter.nodeId())))
-                .map(Member::nodeId);
-        best.ifPresent(choice::addRange);
-        return best.orElse(null);
+        String usual = isRetry() ? null : reader.balancer.chooseEvaluator(route, now);
+        if (usual != null && !shouldAvoid(usual, toleratedSilenceNanos)) {
+            return usual;
+        }
+        String leader = route.leaderNodeId();
+        if (leader != null && !reader.detector.isSuspected(leader) && getAttemptCount(leader) == 0) {
+            return leader;
+        }
+        List<Member> voters = getConfiguration().getVoters();
+        Member best = null;
+        for (int index = 0; index < voters.size(); index++) {
+            // The rotation spreads the ranges of a failed leader over both followers.
+            Member voter = voters.get(
+                    Math.floorMod(index + Long.hashCode(route.getRangeId() * 0x9E3779B97F4A7C15L), voters.size()));
+            if (!hasOpen(evaluatorAttempts, voter.nodeId()) && (best == null || isBetterEvaluator(voter, best))) {
+                best = voter;
+            }
+        }
+        return best == null || isHedgeFutile(best.nodeId()) ? null : best.nodeId();
+    }
+
+    private boolean shouldAvoid(String nodeId, long toleratedSilenceNanos) {
+        return reader.detector.isSuspected(nodeId)
+                && (toleratedSilenceNanos == 0
+                        || reader.detector.isPersistentlySlow(nodeId)
+                        || reader.detector.isProbeOverdue(nodeId, toleratedSilenceNanos));
+    }
+
+    /** With two replicas left, both may have a backlog, and each would otherwise get the other's work on top. */
+    private boolean isHedgeFutile(String targetNodeId) {
+        for (Attempt attempt : evaluatorAttempts) {
+            if (attempt.isOpen()
+                    && !reader.detector.isSilent(attempt.getNodeId(), ReplicaHedgeRule.MIN_SILENCE_NANOS)
+                    && reader.hasComparableBacklog(targetNodeId, attempt.getNodeId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
-     * Returns the nodes that should attest. The first pass asks all healthy voters, so that the fastest majority decides. A
-     * retry asks every member, also those of {@code candidates}, whose configuration may be an older one.
+     * Returns the nodes that should attest. The first pass adds a node to {@code contactedNodeIds} only if a majority
+     * needs it. A retry asks every member, also those of {@code candidates}, whose configuration may be an older one.
      */
-    List<String> chooseAttesters(List<Tile> candidates, EvaluatorChoice choice) {
+    List<String> chooseAttesters(Set<String> contactedNodeIds, List<Tile> candidates) {
         List<String> attesters = new ArrayList<>(3);
-        if (!isRetry()) {
-            for (Member member : getConfiguration().members()) {
-                if (member.isVoter() && choice.getHealth(member.nodeId()) == Health.HEALTHY) {
-                    attesters.add(member.nodeId());
-                }
-            }
-        }
-        if (attesters.size() < getConfiguration().getQuorumSize()) {
-            addUnattestedMembers(route.descriptor(), attesters, choice);
+        if (isRetry()) {
+            addUnattestedMembers(route.descriptor(), attesters);
             for (Tile candidate : candidates) {
-                addUnattestedMembers(candidate.evaluation().descriptor(), attesters, choice);
+                addUnattestedMembers(candidate.evaluation().descriptor(), attesters);
+            }
+            return attesters;
+        }
+        int quorumSize = getConfiguration().getQuorumSize();
+        for (int rank = 0; rank <= STOPPED_RANK && attesters.size() < quorumSize; rank++) {
+            for (Member member : getConfiguration().members()) {
+                String nodeId = member.nodeId();
+                if (member.isVoter()
+                        && (rank == 0 || attesters.size() < quorumSize)
+                        && rank == getAttesterRank(nodeId, contactedNodeIds)) {
+                    attesters.add(nodeId);
+                }
             }
         }
         return attesters;
     }
 
-    private void addUnattestedMembers(RangeDescriptor descriptor, List<String> attesters, EvaluatorChoice choice) {
+    private int getAttesterRank(String nodeId, Set<String> contactedNodeIds) {
+        return switch (reader.detector.getHealth(nodeId)) {
+            case HEALTHY -> contactedNodeIds.contains(nodeId) ? 0 : 1;
+            case SUSPECTED -> 2;
+            case STOPPED -> STOPPED_RANK;
+        };
+    }
+
+    private void addUnattestedMembers(RangeDescriptor descriptor, List<String> attesters) {
+        // While a late node may still answer, each refusal of a stopped one would only lengthen the backoff.
+        boolean skipsStopped = hasMajorityAttested()
+                || attempts.stream().anyMatch(attempt -> attempt.isOpen() && !isStopped(attempt.getNodeId()));
         for (Member member : descriptor.configuration().members()) {
-            if (!hasOpen(attempts, member.nodeId())
-                    && evidence.findAttestation(member, descriptor) == null
-                    && !attesters.contains(member.nodeId())
-                    && !(isStopped(member.nodeId(), choice)
-                            && (isMajority(this::hasAttested) || isAwaitingLateNode(choice)))) {
+            if (evidence.findAttestation(member, descriptor) == null
+                    && !(skipsStopped && isStopped(member.nodeId()))
+                    && !hasOpen(attempts, member.nodeId())
+                    && !attesters.contains(member.nodeId())) {
                 attesters.add(member.nodeId());
             }
         }
     }
 
-    /** While a late node may still answer, each refusal of a stopped one would only lengthen the backoff. */
-    private boolean isAwaitingLateNode(EvaluatorChoice choice) {
-        return attempts.stream().anyMatch(attempt -> attempt.isOpen() && !isStopped(attempt.getNodeId(), choice));
+    /** The replica with the highest attested commit index satisfies rule F with the attestations at hand. */
+    private boolean isBetterEvaluator(Member voter, Member other) {
+        int order = Integer.compare(getPenalty(other), getPenalty(voter));
+        if (order == 0) {
+            order = Long.compare(getAttestedCommitIndex(voter), getAttestedCommitIndex(other));
+        }
+        return order == 0 ? voter.nodeId().equals(reader.fallbackEvaluators.get(route.getRangeId())) : order > 0;
     }
 
     /** Prefers a second attempt on a healthy node to the first on a suspected one. */
-    private long getPenalty(String nodeId, EvaluatorChoice choice) {
-        long attemptCount = evaluatorAttempts.stream()
-                .filter(attempt -> attempt.getNodeId().equals(nodeId))
-                .count();
-        return 3L * choice.getHealth(nodeId).ordinal() + 2 * attemptCount;
+    private int getPenalty(Member voter) {
+        int healthPenalty = switch (reader.detector.getHealth(voter.nodeId())) {
+            case HEALTHY -> 0;
+            case SUSPECTED -> 3;
+            case STOPPED -> 6;
+        };
+        int backlogPenalty = reader.hasLongBacklog(voter.nodeId()) ? 1 : 0;
+        return healthPenalty + backlogPenalty + 2 * getAttemptCount(voter.nodeId());
     }
 
-    /** The leader satisfies rule L, and the replica with the highest commit index rule F, with the attestations at hand. */
-    private long getFreshness(Member voter) {
-        if (voter.nodeId().equals(route.leaderNodeId())) {
-            return Long.MAX_VALUE;
+    private boolean isStopped(String nodeId) {
+        return reader.detector.getHealth(nodeId) == Health.STOPPED;
+    }
+
+    private int getAttemptCount(String nodeId) {
+        int attemptCount = 0;
+        for (Attempt attempt : evaluatorAttempts) {
+            attemptCount += attempt.getNodeId().equals(nodeId) ? 1 : 0;
         }
+        return attemptCount;
+    }
+
+    private long getAttestedCommitIndex(Member voter) {
         Attestation attestation = evidence.findAttestation(voter, route.descriptor());
         return attestation != null && attestation.rangeId() == route.getRangeId() ? attestation.commitIndex() : -1;
     }
 
-    private boolean isMajority(Predicate<Member> condition) {
-        return getConfiguration().getVoters().stream().filter(condition).count()
+    private boolean hasMajorityAttested() {
+        return getConfiguration().getVoters().stream().filter(this::hasAttested).count()
                 >= getConfiguration().getQuorumSize();
     }
 
@@ -185,20 +256,8 @@ final class RangeRead {
         return evidence.findAttestation(member, route.descriptor()) != null;
     }
 
-    private boolean hasRefused(Member voter) {
-        return getAgeNanos() >= UNATTESTED_GRACE_NANOS && evidence.hasReply(voter.nodeId()) && !hasAttested(voter);
-    }
-
-    private long getAgeNanos() {
-        return reader.ticker.getObservedNanos() - startNanos;
-    }
-
     private Configuration getConfiguration() {
         return route.descriptor().configuration();
-    }
-
-    private static boolean isStopped(String nodeId, EvaluatorChoice choice) {
-        return choice.getHealth(nodeId).compareTo(Health.STOPPED) >= 0;
     }
 
     private static boolean hasAwaited(List<Attempt> attempts) {

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Collects fresh evaluations of one batch until they tile its scope.
@@ -34,18 +36,26 @@ final class Round {
     /** The longest wait between passes while ranges back off or wait for their majority. */
     private static final long REPAIR_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Rounds that miss the latency target are logged at debug level, with the times of their requests. */
+    private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Round.class);
+
     private static final class FrameDraft {
         final List<Request.Target> targets = new ArrayList<>();
         final List<RangeRead> reads = new ArrayList<>();
         boolean hasEvaluator;
     }
 
-    private record Piece(RangeRead read, IdInterval interval) {}
+    private record Assignment(
+            RangeRead read, IdInterval piece, @Nullable String evaluatorNodeId) {}
 
     private final QuorumReader reader;
     private final Batch batch;
+    private final Runnable stallListener;
     private final Tiling tiling;
-    private final Hop.Attempts attempts;
+    private final HedgePolicy.Attempts attempts;
+    private final NodeBacklogs.Reservation reservation;
     private final Evidence evidence = new Evidence();
     private final Map<Long, RangeRead> readsByRangeId = new HashMap<>();
 
@@ -53,16 +63,19 @@ final class Round {
     private final Map<Long, List<Tile>> candidatesByRangeId = new HashMap<>();
 
     private final Map<String, List<Tile>> candidatesByVoterNodeId = new HashMap<>();
-
+    private final long startNanos;
     private long nextPassNanos = Long.MAX_VALUE;
     private long lastPassNanos = -1;
     private boolean isFinished;
 
-    Round(QuorumReader reader, Batch batch) {
+    Round(QuorumReader reader, Batch batch, Runnable stallListener) {
         this.reader = reader;
+        this.stallListener = stallListener;
         this.batch = batch;
+        startNanos = reader.loop.getNanoTime();
+        reservation = reader.backlogs.createReservation(batch.getJobs().size(), startNanos);
         tiling = new Tiling(batch.getScope());
-        attempts = reader.hop.createAttempts(batch);
+        attempts = reader.hedgePolicy.createAttempts(batch);
     }
 
     /** Returns the number of frames sent. */
@@ -93,68 +106,87 @@ final class Round {
     }
 
     private void repairGaps() {
+        batch.releaseSlot();
         lastPassNanos = reader.ticker.getObservedNanos();
         nextPassNanos = lastPassNanos + REPAIR_PERIOD_NANOS;
         planFrames();
     }
 
     private void planFrames() {
-        EvaluatorChoice choice = reader.createChoice();
-        List<Piece> pieces = listMissingPieces();
-        if (!pieces.isEmpty() && pieces.stream().allMatch(piece -> piece.read().hasLostMajority(choice))) {
-            finish(
-                    JobResult.Status.UNAVAILABLE,
-                    pieces.stream().map(Piece::interval).toList());
+        List<Assignment> assignments = new ArrayList<>();
+        List<IdInterval> unavailable = new ArrayList<>();
+        int pieceCount = 0;
+        boolean isStalled = false;
+        long now = reader.loop.getNanoTime();
+        long toleratedSilenceNanos =
+                ReplicaHedgeRule.getToleratedSilenceNanos(batch, reader.hedgePolicy.getTypicalNanos());
+        for (IdInterval gap : tiling.getGaps()) {
+            for (Route route : reader.view.getRoutes(gap)) {
+                pieceCount++;
+                RangeRead read =
+                        readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
+                read.setRoute(route);
+                IdInterval piece = route.getInterval().intersect(gap);
+                isStalled = isStalled || read.isStalled();
+                if (read.hasLostMajority()) {
+                    unavailable.add(piece);
+                }
+                if (!read.isBackingOff()) {
+                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), toleratedSilenceNanos, now);
+                    assignments.add(new Assignment(read, piece, evaluator));
+                }
+            }
+        }
+        if (pieceCount > 0 && unavailable.size() == pieceCount) {
+            finish(JobResult.Status.UNAVAILABLE, unavailable);
             return;
         }
-        if (pieces.stream().anyMatch(piece -> piece.read().isStalled(choice))) {
-            batch.reportStall();
+        if (isStalled) {
+            stallListener.run();
         }
-        pieces.removeIf(piece -> piece.read().isBackingOff());
-        List<@Nullable String> evaluators = chooseEvaluators(pieces, choice);
+        if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
+            if (lastPassNanos < 0) {
+                reserveRanges(assignments, startNanos);
+                divertFromBusyNodes(assignments);
+            } else {
+                reserveRanges(assignments, now);
+            }
+        }
+        // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
         Map<String, FrameDraft> drafts = new LinkedHashMap<>();
-        for (int index = 0; index < pieces.size(); index++) {
-            addTargets(pieces.get(index), evaluators.get(index), choice, drafts);
+        for (Assignment assignment : assignments) {
+            if (assignment.evaluatorNodeId() != null) {
+                drafts.computeIfAbsent(assignment.evaluatorNodeId(), _ -> new FrameDraft());
+            }
+        }
+        for (Assignment assignment : assignments) {
+            addTargets(assignment, drafts);
         }
         drafts.forEach(this::sendFrame);
     }
 
-    /** Returns the gaps of the tiling, cut at the bounds of the current routes. */
-    private List<Piece> listMissingPieces() {
-        List<Piece> pieces = new ArrayList<>();
-        for (IdInterval gap : tiling.getGaps()) {
-            for (Route route : reader.view.getRoutes(gap)) {
-                RangeRead read =
-                        readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
-                read.setRoute(route);
-                pieces.add(new Piece(read, route.getInterval().intersect(gap)));
+    private void divertFromBusyNodes(List<Assignment> assignments) {
+        assignments.replaceAll(usual -> usual.evaluatorNodeId() == null
+                ? usual
+                : new Assignment(
+                        usual.read(),
+                        usual.piece(),
+                        reservation.divertRange(usual.read().getRoute(), usual.evaluatorNodeId())));
+    }
+
+    private void reserveRanges(List<Assignment> assignments, long now) {
+        for (Assignment assignment : assignments) {
+            if (assignment.evaluatorNodeId() != null) {
+                reservation.addRange(assignment.read().getRoute(), assignment.evaluatorNodeId(), now);
             }
         }
-        return pieces;
     }
 
-    private List<@Nullable String> chooseEvaluators(List<Piece> pieces, EvaluatorChoice choice) {
-        List<Route> newRoutes = pieces.stream()
-                .filter(piece -> !piece.read().isRetry())
-                .map(piece -> piece.read().getRoute())
-                .toList();
-        Iterator<String> firstEvaluators = choice.assignRanges(newRoutes).iterator();
-        List<@Nullable String> evaluators = new ArrayList<>(pieces.size());
-        for (Piece piece : pieces) {
-            RangeRead read = piece.read();
-            evaluators.add(
-                    read.isRetry()
-                            ? read.chooseNextEvaluator(!getCandidates(read).isEmpty(), choice)
-                            : firstEvaluators.next());
-        }
-        return evaluators;
-    }
-
-    private void addTargets(
-            Piece piece, @Nullable String evaluator, EvaluatorChoice choice, Map<String, FrameDraft> drafts) {
-        RangeRead read = piece.read();
+    private void addTargets(Assignment assignment, Map<String, FrameDraft> drafts) {
+        RangeRead read = assignment.read();
         Route route = read.getRoute();
-        List<String> nodeIds = read.chooseAttesters(getCandidates(read), choice);
+        String evaluator = assignment.evaluatorNodeId();
+        List<String> nodeIds = read.chooseAttesters(drafts.keySet(), getCandidates(read));
         if (evaluator != null && !nodeIds.contains(evaluator)) {
             nodeIds.add(evaluator);
         }
@@ -164,7 +196,7 @@ final class Round {
             draft.hasEvaluator |= isEvaluator;
             draft.reads.add(read);
             draft.targets.add(new Request.Target(
-                    piece.interval(),
+                    assignment.piece(),
                     route.descriptor().getGeneration(),
                     isEvaluator,
                     nodeId.equals(route.leaderNodeId()),
@@ -180,11 +212,8 @@ final class Round {
                 draft.hasEvaluator ? batch.getJobs() : List.of(),
                 batch.getScope().getBounds(),
                 batch.getMode().isBulk(),
-                draft.targets,
-                batch.getMode() == Query.Mode.SHARED && lastPassNanos < 0
-                        ? batch.getJobs().size()
-                        : 0);
-        Hop.Attempt attempt = attempts.sendRequest(
+                draft.targets);
+        HedgePolicy.Attempt attempt = attempts.sendRequest(
                 nodeId, frame, draft.hasEvaluator, response -> handleResponse(nodeId, draft, response));
         for (int index = 0; index < draft.reads.size(); index++) {
             draft.reads.get(index).addAttempt(attempt, draft.targets.get(index).isEvaluator());
@@ -192,8 +221,15 @@ final class Round {
     }
 
     private void handleResponse(String nodeId, FrameDraft draft, Response response) {
+        if (draft.hasEvaluator) {
+            reservation.releaseShare(nodeId);
+        }
         if (response instanceof Response.FrameResult result) {
+            if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
+                reservation.recordCosts(nodeId, result.evaluations(), reader.loop.getNanoTime());
+            }
             evidence.addReply(nodeId, result.attestations());
+            reader.balancer.recordResult(nodeId, result);
             for (Route route : result.routes()) {
                 reader.view.learnRoute(route.descriptor(), route.leaderNodeId());
             }
@@ -201,7 +237,6 @@ final class Round {
                 acceptIfFresh(candidate);
             }
             for (Evaluation evaluation : result.evaluations()) {
-                reader.followerCounter.increment(evaluation.leaderTerm() == 0 ? 1 : 0);
                 Tile tile = new Tile(nodeId, evaluation);
                 if (!acceptIfFresh(tile)) {
                     addCandidate(tile);
@@ -235,6 +270,9 @@ final class Round {
     private boolean acceptIfFresh(Tile tile) {
         if (!ReadRules.isFresh(tile.evaluation(), evidence)) {
             return false;
+        }
+        if (lastPassNanos >= 0 && tile.evaluation().leaderTerm() == 0 && tiling.overlapsGap(tile.getInterval())) {
+            reader.fallbackEvaluators.put(tile.evaluation().descriptor().getRangeId(), tile.nodeId());
         }
         tiling.addTile(tile);
         return true;
@@ -274,6 +312,15 @@ final class Round {
 
     private void finish(JobResult.Status status, List<IdInterval> unavailable) {
         isFinished = true;
+        reservation.releaseAll();
+        long elapsedNanos = reader.loop.getNanoTime() - startNanos;
+        if (elapsedNanos > SLOW_ROUND_NANOS) {
+            LOG.debug(
+                    "A round of {} jobs took {} ms: {}",
+                    batch.getJobs().size(),
+                    TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+                    attempts);
+        }
         attempts.cancelAll(status == JobResult.Status.COMPLETE);
         int valueCount = 0;
         for (Job job : batch.getJobs()) {

@@ -5,9 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
-import io.orthant.server.coordinator.scatter.FailureDetector;
-import io.orthant.server.coordinator.scatter.Scatter;
-import io.orthant.server.coordinator.scatter.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
@@ -22,8 +19,11 @@ public final class RpcClient {
     /** Connections report their failures, so retransmission only covers a dropped reply and may be slow. */
     private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(400);
 
-    /** The age of an unhedged request at which its node is probed. */
+    /** The age of a request at which its node is probed, if nothing else shows that the node is late. */
     private static final long PROBE_AGE_NANOS = MILLISECONDS.toNanos(25);
+
+    /** A delegate normally takes longer, and the probes of all its callers would outnumber their requests. */
+    private static final long DELEGATE_PROBE_AGE_NANOS = MILLISECONDS.toNanos(300);
 
     /** A request that awaits its response. */
     public final class PendingCall {
@@ -48,9 +48,9 @@ public final class RpcClient {
             return isStalled;
         }
 
-        /** Drops the callback and, if {@code stopsWork}, tells the node. It has no effect after the response. */
-        public void cancel(boolean stopsWork) {
-            if (pendingCalls.remove(callId) != null && stopsWork) {
+        /** Drops the callback and tells the node to stop working. It has no effect after the response. */
+        public void cancel() {
+            if (pendingCalls.remove(callId) != null) {
                 transport.send(nodeId, Transport.Lane.INTERACTIVE, new Message.Cancel(callId));
             }
         }
@@ -79,35 +79,44 @@ public final class RpcClient {
     /** Starts at random, since a reply to a call from before a restart would pass as fresh evidence (I4). */
     private long nextCallId;
 
-    public RpcClient(Environment environment, Transport transport, Scatter scatter) {
+    public RpcClient(Environment environment, Transport transport) {
         this.loop = environment.loop();
         this.transport = transport;
-        ticker = scatter.ticker();
-        detector = scatter.detector();
+        ticker = new Ticker(loop);
+        detector = new FailureDetector(environment, transport, ticker);
     }
 
     public void start(RandomGenerator random) {
         nextCallId = random.nextLong() >>> 2;
+        detector.start();
         transport.register(Message.Reply.class, (sender, reply) -> {
-            detector.recordReply(sender);
-            PendingCall call = pendingCalls.get(reply.callId());
-            if (call != null && call.nodeId.equals(sender)) {
+            detector.recordMessage(sender);
+            PendingCall call = pendingCalls.get(reply.getTargetCallId());
+            if (call == null || !call.nodeId.equals(sender)) {
+                return;
+            }
+            if (reply.isStallNotice()) {
+                call.isStalled = true;
+            } else {
                 completeCall(reply.callId(), reply.response());
             }
         });
-        transport.register(Message.StallNotice.class, (_, notice) -> {
-            PendingCall call = pendingCalls.get(notice.callId());
-            if (call != null) {
-                call.isStalled = true;
-            }
-        });
         transport.addDisconnectListener(nodeId -> {
+            detector.recordDisconnect(nodeId);
             for (PendingCall call : pendingCalls.values()) {
                 if (call.nodeId.equals(nodeId)) {
                     call.refuseLater();
                 }
             }
         });
+    }
+
+    public Ticker getTicker() {
+        return ticker;
+    }
+
+    public FailureDetector getDetector() {
+        return detector;
     }
 
     /**
@@ -141,14 +150,11 @@ public final class RpcClient {
             if (!pendingCalls.containsKey(call.callId)) {
                 return false;
             }
-            long ageNanos = ticker.getObservedNanos() - call.startNanos;
-            if (ageNanos >= PROBE_AGE_NANOS) {
-                detector.probeNode(nodeId, ageNanos);
-            }
             // The verdict may date from an earlier outage, so the request and its probes get time to refute it.
-            boolean isStopped = ageNanos > FailureDetector.STOPPED_NANOS && detector.isStopped(nodeId);
+            boolean isStopped = ticker.getObservedNanos() - call.startNanos > FailureDetector.STOPPED_NANOS
+                    && detector.isStopped(nodeId);
             if (isAbandoned.getAsBoolean() || (!waitsForPausedNode && isStopped)) {
-                call.cancel(true);
+                call.cancel();
                 callback.accept(new Response.Refusal());
             }
             return true;
@@ -171,6 +177,9 @@ public final class RpcClient {
             } else if (observedNanos - call.lastSendNanos
                     >= RETRANSMIT_NANOS + (call.lastSendNanos - call.startNanos) / 2) {
                 call.transmit();
+            } else if (observedNanos - call.startNanos
+                    >= (call.request instanceof Request.Delegate ? DELEGATE_PROBE_AGE_NANOS : PROBE_AGE_NANOS)) {
+                detector.probeBusyNode(call.nodeId, observedNanos - call.startNanos);
             }
         }
         isPolling = !pendingCalls.isEmpty();

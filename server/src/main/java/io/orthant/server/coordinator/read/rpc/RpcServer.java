@@ -21,7 +21,6 @@ public final class RpcServer {
         private final CallKey key;
         private final long deadlineNanos;
         private volatile boolean isCancelled;
-        private boolean isStalled;
 
         private ActiveCall(CallKey key, long deadlineNanos) {
             this.key = key;
@@ -39,10 +38,8 @@ public final class RpcServer {
 
         /** Advises the sender to ask another node too. The call stays open. */
         public void sendStallNotice() {
-            if (!isStalled) {
-                isStalled = true;
-                transport.send(key.senderNodeId(), Transport.Lane.INTERACTIVE, new Message.StallNotice(key.callId()));
-            }
+            transport.send(
+                    key.senderNodeId(), Transport.Lane.INTERACTIVE, Message.Reply.createStallNotice(key.callId()));
         }
 
         public void respond(Response response) {

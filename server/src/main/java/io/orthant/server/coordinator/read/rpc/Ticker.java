@@ -1,4 +1,4 @@
-package io.orthant.server.coordinator.scatter;
+package io.orthant.server.coordinator.read.rpc;
 
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * One timer for all requests in progress, which runs only while there are any.
+ * One timer for all reads in progress, which runs only while there are any.
  *
  * <p>It also provides <em>observed time</em>, which stands still while this node is idle or paused. Silence is measured
  * in it, so that a node does not blame its peers for its own garbage collection.

@@ -1,0 +1,34 @@
+package io.orthant.client.api;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns that an import reads from a table.
+ *
+ * @param idColumn null for {@code user_id}
+ * @param tagColumns each value of these columns becomes the tag {@code column:value}; empty for a column of tag names
+ */
+public record TableColumns(@Nullable String idColumn, List<String> tagColumns) {
+    public static final TableColumns DEFAULT = new TableColumns(null, List.of());
+
+    /** @param tagColumns comma-separated, or null for none */
+    public static TableColumns parse(@Nullable String idColumn, @Nullable String tagColumns) {
+        return new TableColumns(
+                idColumn,
+                tagColumns == null
+                        ? List.of()
+                        : Stream.of(tagColumns.split(",", -1))
+                                .map(String::strip)
+                                .toList());
+    }
+
+    public boolean hasTagColumns() {
+        return !tagColumns.isEmpty();
+    }
+
+    public List<String> listTagPrefixes() {
+        return tagColumns.stream().map(column -> column + ":").toList();
+    }
+}

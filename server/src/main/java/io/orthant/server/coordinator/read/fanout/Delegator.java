@@ -1,0 +1,154 @@
+package io.orthant.server.coordinator.read.fanout;
+
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
+import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.coordinator.read.quorum.Batch;
+import io.orthant.server.coordinator.read.quorum.HedgePolicy;
+import io.orthant.server.coordinator.read.quorum.QuorumReader;
+import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.coordinator.read.rpc.Ticker;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.RoleEligibility;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One level of delegation: either whole batches to a few roots, or their slices to one aggregator each. */
+final class Delegator {
+    /** Per usual delegate. It gives the substitutes about ten requests per second, for at most 1% more evaluations. */
+    private static final int JOBS_PER_WARM_UP = 100;
+
+    /** Bounds the frames that a substitute aggregator adds, whose rounds cost as many as the usual one's. */
+    private static final long MIN_WARM_UP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    final String nodeId;
+    final EventLoop loop;
+    final Ticker ticker;
+    final HedgePolicy hedgePolicy;
+    final DelegateRole role;
+
+    /** The number of delegates per slice, as a delegate last suggested it. */
+    int width = 1;
+
+    private final ClusterView view;
+    private final QuorumReader reader;
+    private final Slicer slicer;
+    private final RoleEligibility eligibility;
+    private final RpcClient rpc;
+    private final DelegateHedgeRule hedgeRule;
+    private final RandomGenerator random;
+    private final int senderHash;
+    private long nextWarmUpNanos;
+
+    /** A batch that involves few nodes goes to {@code reader} instead. */
+    Delegator(
+            Environment environment,
+            ClusterView view,
+            RpcClient rpc,
+            QuorumReader reader,
+            DelegateRole role,
+            FanOut fanOut) {
+        this.view = view;
+        this.reader = reader;
+        nodeId = environment.nodeId();
+        loop = environment.loop();
+        ticker = rpc.getTicker();
+        this.rpc = rpc;
+        eligibility = new RoleEligibility(loop, view);
+        random = environment.random();
+        senderHash = new SplittableRandom(nodeId.hashCode()).nextInt();
+        nextWarmUpNanos = loop.getNanoTime();
+        hedgeRule = new DelegateHedgeRule(rpc.getDetector());
+        hedgePolicy = new HedgePolicy(rpc, hedgeRule, environment.metrics());
+        this.role = role;
+        slicer = new Slicer(loop, view, fanOut, role);
+    }
+
+    /** Returns the number of messages sent. */
+    int startBatch(Batch batch) {
+        return startBatch(batch, () -> {});
+    }
+
+    /** {@code stallListener} runs repeatedly while this node seems cut off from the nodes that {@code batch} needs. */
+    int startBatch(Batch batch, Runnable stallListener) {
+        Scope scope = batch.getScope();
+        List<Slicer.Slice> slices = scope.intervals().isEmpty() ? List.of() : slicer.getSlices(scope.getBounds());
+        if (slices.isEmpty()) {
+            return reader.startBatch(batch, stallListener);
+        }
+        int messageCount = new DelegatedRound(this, batch, slices, stallListener).start();
+        if (role != DelegateRole.BULK_AGGREGATOR
+                && loop.getNanoTime() - nextWarmUpNanos >= 0
+                && random.nextInt(JOBS_PER_WARM_UP * width) < batch.getJobs().size()) {
+            nextWarmUpNanos = loop.getNanoTime() + MIN_WARM_UP_GAP_NANOS;
+            slices.forEach(slice -> warmUpSubstitute(slice, batch));
+        }
+        return messageCount;
+    }
+
+    /** Returns this node if no candidate is left. */
+    String chooseDelegate(Slicer.Slice slice, Predicate<String> isCandidate) {
+        String usualNodeId = getUsualDelegate(slice);
+        Predicate<String> isUsable = candidate -> isCandidate.test(candidate)
+                && !hedgeRule.isUnresponsive(candidate, !candidate.equals(usualNodeId), hedgePolicy.getTypicalNanos());
+        return Objects.requireNonNullElse(findDelegate(slice, isUsable), nodeId);
+    }
+
+    String getUsualDelegate(Slicer.Slice slice) {
+        return Objects.requireNonNullElse(findDelegate(slice, _ -> true), nodeId);
+    }
+
+    /** Returns the node's zone, or its ID if it has none. */
+    String getFailureDomain(String delegateNodeId) {
+        NodeInfo node = view.findNode(delegateNodeId);
+        return node == null || node.zone().isEmpty() ? delegateNodeId : node.zone();
+    }
+
+    boolean isStopped(String delegateNodeId) {
+        return rpc.getDetector().isStopped(delegateNodeId);
+    }
+
+    /**
+     * Sends the first substitute a copy of one job, and ignores the result. That keeps its code compiled, its connections open
+     * and its estimates of the replicas current. See journal/zone-loss.md.
+     */
+    private void warmUpSubstitute(Slicer.Slice slice, Batch batch) {
+        String usualNodeId = getUsualDelegate(slice);
+        String substituteNodeId = findDelegate(slice, candidate -> !candidate.equals(usualNodeId));
+        if (substituteNodeId != null) {
+            Request request = new Request.Delegate(List.of(batch.getJobs().getFirst()), slice.scope(), role, width);
+            rpc.sendRequest(substituteNodeId, request, nextWarmUpNanos, _ -> {});
+        }
+    }
+
+    /**
+     * Senders spread over the first {@link #width} delegates of the slice. Substitutes are the later ones, so that no delegate
+     * gets the load of two, and if possible in another zone.
+     */
+    private @Nullable String findDelegate(Slicer.Slice slice, Predicate<String> isUsable) {
+        List<String> nodeIds = slice.delegateNodeIds();
+        NodeInfo assigned = view.findNode(nodeIds.get(Math.floorMod(senderHash, width) % nodeIds.size()));
+        if (assigned != null && eligibility.isEligible(assigned.nodeId()) && isUsable.test(assigned.nodeId())) {
+            return assigned.nodeId();
+        }
+        String sameZoneNodeId = null;
+        for (int offset = 0; offset < nodeIds.size(); offset++) {
+            NodeInfo node = view.findNode(nodeIds.get((width + offset) % nodeIds.size()));
+            if (node != null && eligibility.isEligible(node.nodeId()) && isUsable.test(node.nodeId())) {
+                if (assigned == null || node.zone().isEmpty() || !node.zone().equals(assigned.zone())) {
+                    return node.nodeId();
+                }
+                sameZoneNodeId = Objects.requireNonNullElse(sameZoneNodeId, node.nodeId());
+            }
+        }
+        return sameZoneNodeId;
+    }
+}

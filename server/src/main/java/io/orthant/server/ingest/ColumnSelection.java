@@ -1,0 +1,58 @@
+package io.orthant.server.ingest;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.TableColumns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the parameters {@code id_column} and {@code tag_columns}, and tells which columns they make relevant. */
+public final class ColumnSelection {
+    private ColumnSelection() {}
+
+    /** Returns whether the column {@code name} holds the IDs, tags or operations of an import. */
+    public static boolean isSelected(TableColumns columns, String name) {
+        return Stream.of(
+                        List.of(Objects.requireNonNullElse(columns.idColumn(), "user_id")),
+                        columns.hasTagColumns() ? columns.tagColumns() : TableLayout.TAG_NAMES,
+                        TableLayout.OP_NAMES)
+                .flatMap(List::stream)
+                .map(TableLayout::normalizeColumnName)
+                .anyMatch(TableLayout.normalizeColumnName(name)::equals);
+    }
+
+    /** Returns whether an ignored column can mark a row as a removal. Among user attributes, its name must suggest that. */
+    public static boolean canMarkRemoval(TableColumns columns, String name) {
+        return !columns.hasTagColumns() || IgnoredColumn.classifyName(name) != IgnoredColumn.OTHER;
+    }
+
+    /** Returns why the columns of {@code options} are invalid, or null. */
+    static @Nullable String findProblem(ImportOptions options) {
+        TableColumns columns = options.columns();
+        if (columns.equals(TableColumns.DEFAULT)) {
+            return null;
+        }
+        if (options.format() != ImportFormat.CSV && options.format() != ImportFormat.PARTS) {
+            return "format=" + options.format().getWireName() + " takes neither id_column nor tag_columns";
+        }
+        if (columns.hasTagColumns() && options.tag() != null) {
+            return "tag and tag_columns exclude each other";
+        }
+        List<String> names = new ArrayList<>(columns.tagColumns());
+        names.add(Objects.requireNonNullElse(columns.idColumn(), "user_id"));
+        names.replaceAll(TableLayout::normalizeColumnName);
+        if (names.contains("") || Set.copyOf(names).size() < names.size()) {
+            return "the names in id_column and tag_columns must be different, and each needs a letter or digit";
+        }
+        try {
+            columns.listTagPrefixes().forEach(TagNames::normalize);
+            return null;
+        } catch (IllegalArgumentException e) {
+            return "tag_columns: " + e.getMessage();
+        }
+    }
+}

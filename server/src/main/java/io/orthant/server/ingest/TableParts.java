@@ -1,0 +1,49 @@
+package io.orthant.server.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+
+/** Reads {@code format=parts}: a zip stream of tables, each with its own header. */
+public final class TableParts {
+    /** The name of the last entry. Without it, a stream that is cut between two entries would look complete. */
+    public static final String END_MARKER = "_SUCCESS";
+
+    interface PartReader {
+        /** Returns the names of the ignored columns. */
+        List<String> readPart(InputStream part, ImportBatch.Sink sink) throws IOException;
+    }
+
+    private TableParts() {}
+
+    /** Returns the names of the columns that any part ignores. */
+    static List<String> readParts(InputStream content, ImportBatch.Sink sink, PartReader reader) throws IOException {
+        Set<String> ignoredColumns = new LinkedHashSet<>();
+        try (ZipInputStream parts = new ZipInputStream(content)) {
+            for (ZipEntry entry = parts.getNextEntry(); entry != null; entry = parts.getNextEntry()) {
+                String name = entry.getName();
+                if (name.equals(END_MARKER)) {
+                    if (parts.getNextEntry() != null) {
+                        break;
+                    }
+                    return List.copyOf(ignoredColumns);
+                }
+                try {
+                    ignoredColumns.addAll(reader.readPart(
+                            new ImportBody(parts).openContent(),
+                            batch -> sink.acceptBatch(batch.withEndPosition(batch.endPosition() + " of " + name))));
+                } catch (InvalidImportException e) {
+                    throw new InvalidImportException(name + ": " + e.getMessage());
+                }
+            }
+        } catch (ZipException e) {
+            throw new InvalidImportException("the zip stream is corrupt: " + e.getMessage());
+        }
+        throw new InvalidImportException("format=parts needs a zip stream whose last entry is " + END_MARKER);
+    }
+}

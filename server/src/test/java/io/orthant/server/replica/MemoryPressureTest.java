@@ -1,0 +1,35 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.memory.NativeHeap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryPressureTest extends ReplicaHostFixture {
+    @Test
+    void bulkEntryWaitsUntilThePreviousOneIsSavedWhileMemoryIsExhausted() {
+        addUsers(0, 1);
+        NativeHeap heap = processes.get("n1").getEnvironment().nativeHeap();
+        heap.setBudgetBytes(0);
+        long block = heap.allocate(256 << 20);
+        Replica leader = hosts.get("n1").findReplica(0);
+        assertThat(leader.isLeader()).isTrue();
+
+        int writeCount = 10;
+        for (long chunk = 0; chunk < writeCount; chunk++) {
+            long previousIndex = leader.getAppliedIndex();
+            long[] userIds = LongStream.range(chunk * IdSet.CHUNK_SIZE, (chunk + 1) * IdSet.CHUNK_SIZE)
+                    .toArray();
+            assertThat(propose(0, createWrite(IdInterval.ALL, ++sequence, UpdateBatch.Kind.ADD, userIds)))
+                    .isEqualTo(Outcome.DONE);
+            assertThat(leader.getPersistence().getImageIndex()).isGreaterThanOrEqualTo(previousIndex);
+        }
+
+        awaitCount(0, (long) writeCount * IdSet.CHUNK_SIZE, "n1", "n2", "n3");
+        heap.release(block);
+    }
+}

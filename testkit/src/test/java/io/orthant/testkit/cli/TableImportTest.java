@@ -1,0 +1,124 @@
+package io.orthant.testkit.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.QueryOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Parquet, zstd and tables of user attributes, through {@code bin/orthant}. */
+class TableImportTest {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    @AutoClose
+    static OrthantClient client;
+
+    static Shell shell;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = LocalCluster.start(
+                directory.resolve("cluster"), LocalClusterOptions.ofFreePorts(1).withHeap("256m"));
+        client = cluster.createClientBuilder().build();
+        shell = new Shell(directory, Shell.CHECKOUT);
+        shell.setVariable("ORTHANT_URL", cluster.getUrls().getFirst());
+        shell.setVariable(
+                "TABLES", Path.of("src/test/resources/tables").toAbsolutePath().toString());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "$ORTHANT import $TABLES/pairs.parquet",
+        "$ORTHANT import $TABLES/pairs.csv.zst",
+        "gzip < $TABLES/pairs.parquet | $ORTHANT import -"
+    })
+    void importsPairs(String command) throws IOException {
+        client.dropTag("pair:1");
+
+        assertThat(shell.runScript(command)).contains("3,000 pairs");
+
+        assertThat(client.count("pair:1")).isEqualTo(1500);
+    }
+
+    @Test
+    void replacesAllValuesOfTheColumnsFromADirectory() throws IOException {
+        shell.runScript("$ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns gender,age");
+        assertThat(client.count("gender:f AND age:18")).isEqualTo(20);
+        assertThat(client.count("ANY(gender:*)")).isEqualTo(2000);
+
+        shell.runScript("""
+                mkdir parts
+                printf 'Report\\n\\nGender;UID\\nf;1\\n\\nNULL;2\\n;3\\n' > parts/part-0.csv
+                printf 'uid,gender,status\\n4,x,deleted\\n5,f,\\n' | gzip > parts/part-1.csv.gz
+                $ORTHANT import parts --id-column uid --tag-columns gender --replace
+                """);
+
+        assertThat(listUsers("gender:f")).containsExactly(1, 5);
+        assertThat(listUsers("ANY(gender:*)")).containsExactly(1, 4, 5);
+        assertThat(client.count("ANY(age:*)")).isEqualTo(3000);
+    }
+
+    @Test
+    void splitsARangeForALargeReplaceInAnyOrder() throws IOException {
+        int rangeCount = client.getRanges().size();
+
+        shell.runScript("""
+                awk 'BEGIN { print "uid,a,b,c,d,e,f,g,h"
+                    for (i = 0; i < 1600000; i++) print (i * 7919 % 1600000) * 16 ",1,1,1,1,1,1,1," i % 2 }' |
+                    $ORTHANT import - --id-column uid --tag-columns a,b,c,d,e,f,g,h --replace
+                """);
+
+        assertThat(client.count("a:1 AND h:0")).isEqualTo(800_000);
+        assertThat(client.getRanges()).hasSizeGreaterThan(rangeCount);
+    }
+
+    @Test
+    void writesEachParquetTypeAsText() throws IOException {
+        String output = shell.runScript(
+                "$ORTHANT import $TABLES/types.parquet --id-column uid --tag-columns day,flag,score,price,name,city,missing,blank");
+
+        assertThat(output).contains("6 pairs");
+        assertThat(listUsers("day:2027-01-08 AND flag:true AND score:25 AND price:9.50 AND name:NULL"))
+                .containsExactly(4_000_000_000L);
+        assertThat(client.listTags("city:a,\"b\"", null, 10).tags()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '`', textBlock = """
+            $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns country --replace # no column
+            $ORTHANT import $TABLES/users.parquet --tag-columns gender # --id-column
+            $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns devices # is a list
+            $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns age,Age # must be different
+            $ORTHANT import $TABLES/types.parquet --id-column rounded --tag-columns uid # scientific notation
+            $ORTHANT import $TABLES/types.parquet --id-column huge --tag-columns uid # above the largest ID
+            $ORTHANT import $TABLES/deleted.parquet --id-column uid --tag-columns plan # suggests a removal
+            head -c 9000 $TABLES/pairs.parquet | $ORTHANT import - # damaged
+            head -c -9 $TABLES/pairs.csv.zst | $ORTHANT import - # cannot read
+            printf 'user_id,age\\n1,200' > 0.csv; printf 'user_id,age\\nx,200' > 1.csv; $ORTHANT import [01].csv --tag-columns age # 1.csv: line 2
+            echo user_id,age | $ORTHANT import - --tag-columns age --replace # --allow-empty
+            """)
+    void refusesBadInputAndChangesNothing(String command, String expectedError) throws IOException {
+        var expectedTags = client.listTags("", null, 1000).tags();
+
+        assertThat(shell.runScript(command + " 2>&1 || echo exit code $?")).contains(expectedError, "exit code 2");
+
+        assertThat(client.listTags("", null, 1000).tags()).isEqualTo(expectedTags);
+    }
+
+    private static long[] listUsers(String expression) {
+        return client.listUsers(expression, 100, QueryOptions.DEFAULT).userIds();
+    }
+}
