@@ -10,7 +10,6 @@ import io.orthant.server.placement.policy.NodeFacts;
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.placement.policy.RangeFacts;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
-import io.orthant.server.placement.policy.ReplicaGroups;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -49,7 +48,6 @@ final class RangeTracker {
     private final Directory directory;
     private final NodeTracker nodes;
     private final NavigableMap<Long, TrackedRange> rangesById = new TreeMap<>();
-    private final ReplicaGroups groups = new ReplicaGroups();
 
     RangeTracker(Environment environment, Transport transport, Directory directory, NodeTracker nodes) {
         this.environment = environment;
@@ -146,7 +144,6 @@ final class RangeTracker {
             range.wasPlaced = true;
         }
         range.assignment = assignment;
-        range.stepVoterNodeIds = List.of();
         range.assignmentDeadlineNanos = environment.loop().getNanoTime() + MOVE_TIMEOUT_NANOS;
         advanceAssignment(range, assignment);
     }
@@ -165,8 +162,7 @@ final class RangeTracker {
             if (hasLostTarget || now - range.assignmentDeadlineNanos > 0) {
                 LOGGER.info("Cancelling {}: {}", assignment, hasLostTarget ? "a target is not up" : "timeout");
                 nodes.backOffLeadership(assignment.leaderNodeId());
-                // A range that has reached its group stays there, whichever member leads it.
-                range.wasPlaced &= assignment.reason() != Reason.FIRST_PLACEMENT || !range.isMoving();
+                range.wasPlaced &= assignment.reason() != Reason.FIRST_PLACEMENT;
                 range.assignment = null;
             }
         }
@@ -200,7 +196,7 @@ final class RangeTracker {
         }
         List<NodeFacts> nodeFacts = new ArrayList<>();
         moveSlotsByNodeId.forEach((nodeId, slotCount) -> nodeFacts.add(nodes.getFacts(nodeId, slotCount)));
-        return new ClusterModel(nodeFacts, rangeFacts, groups);
+        return new ClusterModel(nodeFacts, rangeFacts);
     }
 
     private RangeFacts createFacts(TrackedRange range, boolean isBusy) {
@@ -233,7 +229,7 @@ final class RangeTracker {
     }
 
     private void advanceAssignment(TrackedRange range, Assignment assignment) {
-        if (!range.isMoving()) {
+        if (DirectiveExecutor.hasExactVoters(range.getConfiguration(), assignment.voterNodeIds())) {
             if (range.getLeaderNodeId().equals(assignment.leaderNodeId())) {
                 range.assignment = null;
                 return;
@@ -242,14 +238,6 @@ final class RangeTracker {
             if (range.assignmentDeadlineNanos - transferDeadlineNanos > 0) {
                 range.assignmentDeadlineNanos = transferDeadlineNanos;
             }
-        }
-        if (range.stepVoterNodeIds.isEmpty()
-                || !range.isMoving()
-                || DirectiveExecutor.hasExactVoters(range.getConfiguration(), range.stepVoterNodeIds)) {
-            range.stepVoterNodeIds = assignment.selectNextVoters(
-                    range.info.getVoterNodeIds(),
-                    range.getLeaderNodeId(),
-                    nodeId -> nodes.getFacts(nodeId, 0).zone());
         }
         List<MemberRecord> members = new ArrayList<>();
         for (String nodeId : assignment.voterNodeIds()) {
@@ -264,7 +252,7 @@ final class RangeTracker {
                 new MoveDirective(
                         range.getRangeId(),
                         range.getGeneration(),
-                        range.stepVoterNodeIds,
+                        assignment.voterNodeIds(),
                         assignment.leaderNodeId(),
                         members));
     }

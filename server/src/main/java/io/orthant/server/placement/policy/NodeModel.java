@@ -7,16 +7,19 @@ import java.util.List;
 /** A node with the load that it has once all assignments so far are carried out. */
 final class NodeModel {
     final NodeFacts facts;
-    final List<List<NodeModel>> groups = new ArrayList<>();
+    final int cellIndex;
     final List<RangeModel> ranges = new ArrayList<>();
     double leaderCost;
-    double replicaCost;
     double bytes;
     double writeRate;
     int usedMoveSlots;
 
-    NodeModel(NodeFacts facts) {
+    /** The cost of the leaderships that the current planning round has assigned to this node. */
+    double gainedLeaderCost;
+
+    NodeModel(NodeFacts facts, int cellIndex) {
         this.facts = facts;
+        this.cellIndex = cellIndex;
         this.usedMoveSlots = facts.usedMoveSlots();
     }
 
@@ -39,12 +42,20 @@ final class NodeModel {
         return peerCount;
     }
 
-    /** A node without a zone is a failure domain of its own. */
-    String getFailureDomain() {
-        return facts.zone().isEmpty() ? facts.nodeId() : facts.zone();
+    boolean sharesCellWithAny(List<NodeModel> others) {
+        for (NodeModel other : others) {
+            if (other.cellIndex == cellIndex) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    static int countZones(List<NodeModel> nodes) {
-        return (int) nodes.stream().map(NodeModel::getFailureDomain).distinct().count();
+    int countSharedRanges(NodeModel other) {
+        int rangeCount = 0;
+        for (RangeModel range : ranges) {
+            rangeCount += range.voters.contains(other) ? 1 : 0;
+        }
+        return rangeCount;
     }
 }

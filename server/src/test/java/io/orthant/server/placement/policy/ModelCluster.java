@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 
 /** A cluster in which every assignment takes effect at once, for testing the policies at any size. */
 final class ModelCluster {
@@ -39,7 +38,6 @@ final class ModelCluster {
 
     final Map<String, NodeFacts> nodes = new LinkedHashMap<>();
     final List<Range> ranges = new ArrayList<>();
-    ReplicaGroups groups = new ReplicaGroups();
     int transferCount;
     int copiedReplicaCount;
 
@@ -110,13 +108,13 @@ final class ModelCluster {
                     range.writeRate,
                     range.evaluationCores));
         }
-        return new ClusterModel(List.copyOf(nodes.values()), facts, groups);
+        return new ClusterModel(List.copyOf(nodes.values()), facts);
     }
 
     static void planAll(ClusterModel model) {
         RepairPolicy.planRepairs(model);
-        LeadershipPolicy.planTransfers(model);
-        GroupBalancer.planMoves(model);
+        LeaderBalancer.planTransfers(model);
+        ReplicaBalancer.planMoves(model);
     }
 
     List<Assignment> runRound(Consumer<ClusterModel> policy) {
@@ -145,7 +143,11 @@ final class ModelCluster {
         throw new AssertionError("the policy still changes assignments after 500 rounds");
     }
 
-    /** Returns the bytes of the fullest active node, in multiples of the mean. */
+    /** Returns the bytes led by the busiest active node, in multiples of the mean. */
+    double getLeaderImbalance() {
+        return getImbalance(range -> List.of(range.leader), range -> (double) range.bytes);
+    }
+
     double getByteImbalance() {
         return getImbalance(range -> range.voters, range -> (double) range.bytes);
     }
@@ -165,11 +167,22 @@ final class ModelCluster {
         return (double) pairs.size() / nodes.size();
     }
 
-    Map<Set<String>, Set<String>> getLeadersByVoters() {
-        return ranges.stream()
-                .collect(Collectors.groupingBy(
-                        range -> Set.copyOf(range.voters),
-                        Collectors.mapping(range -> range.leader, Collectors.toSet())));
+    NodeCells createCells() {
+        return new NodeCells(
+                List.copyOf(nodes.values()), NodeFacts::nodeId, NodeFacts::zone, NodeCells.DEFAULT_MIN_SIZE);
+    }
+
+    /** Returns the share of the ranges whose voters are all in one cell. */
+    double getSingleCellShare() {
+        NodeCells cells = createCells();
+        return (double) ranges.stream()
+                        .filter(range -> range.voters.stream()
+                                        .map(cells::getCellIndex)
+                                        .distinct()
+                                        .count()
+                                == 1)
+                        .count()
+                / ranges.size();
     }
 
     private boolean isRunning(String nodeId) {
