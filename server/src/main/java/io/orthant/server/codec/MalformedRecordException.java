@@ -1,7 +1,7 @@
 package io.orthant.server.codec;
 
 /** The bytes are not the encoding of a registered record. */
-public sealed class MalformedRecordException extends RuntimeException permits UnknownVariantException {
+public final class MalformedRecordException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     MalformedRecordException(String message) {

@@ -41,6 +41,11 @@ public interface ClusterView {
     /** Returns the members, this node included, sorted by node ID. Immutable. Any thread may call it. */
     List<NodeInfo> getNodes();
 
+    /** Returns the members in rows of whole replica groups. */
+    default NodeRows getRows() {
+        return new NodeRows(getNodes(), getRoutes(IdInterval.ALL));
+    }
+
     @Nullable
     NodeInfo findNode(String nodeId);
 

@@ -17,6 +17,8 @@ final class DirectoryView implements ClusterView {
     private final DirectorySync sync;
     private final BooleanSupplier isNodeStarted;
     private volatile boolean isReady;
+    private NodeRows rows = new NodeRows(List.of(), List.of());
+    private long rowsVersion = -1;
 
     DirectoryView(Directory directory, DirectorySync sync, BooleanSupplier isNodeStarted) {
         this.directory = directory;
@@ -68,6 +70,18 @@ final class DirectoryView implements ClusterView {
     @Override
     public List<NodeInfo> getNodes() {
         return directory.getNodes();
+    }
+
+    /** Returns the same instance until the rows change. */
+    @Override
+    public NodeRows getRows() {
+        long version = directory.getSequence() + directory.getMembershipVersion();
+        if (version != rowsVersion) {
+            rowsVersion = version;
+            NodeRows current = ClusterView.super.getRows();
+            rows = current.getRows().equals(rows.getRows()) ? rows : current;
+        }
+        return rows;
     }
 
     @Override

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.orthant.server.codec.UnknownVariantException;
 import io.orthant.server.transport.Transport.Lane;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -291,14 +290,8 @@ final class Connection extends ByteToMessageDecoder {
         metrics.receivedBytes += body.readableBytes();
         while (body.isReadable()) {
             metrics.receivedMessageCount++;
-            Record message;
-            try {
-                message = transport.getOptions().codec().decode(body);
-            } catch (UnknownVariantException e) {
-                // The sender has a later version. To it, this message is lost like any other.
-                continue;
-            }
-            transport.handleMessage(senderNodeId, peerClusterId, message);
+            transport.handleMessage(
+                    senderNodeId, peerClusterId, transport.getOptions().codec().decode(body));
         }
     }
 
