@@ -71,3 +71,10 @@ That last test has 60 nodes, 61 ranges and 600 counts/s, with one seed. Pairs ar
 |---|---|---|---|---|
 | Commit f0fec41, which also fails the limit on peers, for an unknown reason | 80.4 | 1,443, 3,546 | 59 | 31.7 |
 | The draft | 92.6 | 1,538, 3,168 | 17 | 27.5 |
+
+The reason was the second round of `unknown_tags`, which inflated both rows. Without it, the draft doubles the messages per count:
+
+| Coordinator | Pairs per count | Pairs/s, median and busiest node | Median peers | p99, simulated ms |
+|---|---|---|---|---|
+| Commit cdbc182 | 16.8 | 168, 1,878 | 3 | 22.0 |
+| The [ported draft](unmerged-drafts.md), with stage timers | 34.6 | 349, 2,168 | 6 | 17.3 |

@@ -177,8 +177,7 @@ def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatc
             list(client.iterate_users("saved"))
         client.export_users("saved", tmp_path / "users.txt")
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(C)
-    assert client.drop_tags(["saved", "absent"]) == 1
-    assert client.drop_prefix("saved") == 0
+    client.drop_tag("saved")
 
 
 def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
@@ -208,7 +207,7 @@ def test_import_names_ignored_columns_and_refuses_an_empty_replace(client: Clien
     assert client.count("optout") == 0
 
 
-def test_imports_a_table_of_user_attributes(client, tmp_path):
+def test_imports_a_table_of_user_attributes(client: orthant.Client, tmp_path: Path) -> None:
     (tmp_path / "users.csv").write_text("uid,plan,region\n1,gold,north\n2,gold,\n")
     assert client.import_file(tmp_path / "users.csv", id_column="uid", tag_columns=["plan", "region"]) == 3
     assert client.count("plan:gold AND NOT region:north") == 1

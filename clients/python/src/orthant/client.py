@@ -188,9 +188,10 @@ class Client:
 
         They are ``int`` or ``str``, as the cluster's ID type decides. A failure raises; it never ends early.
         """
-        parts = self._fetch_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags))
-        lines = itertools.chain.from_iterable(parts)
-        return (line[:-1].decode() for line in lines) if self.get_id_type() == "string" else map(int, lines)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        plan = self._query("/v1/export/plan", Kind.SCAN, expression=str(expression), **fields)
+        for part in self._fetch_parts(str(expression), plan):
+            yield from (line[:-1].decode() for line in part) if plan.get("id_type") == "string" else map(int, part)
 
     def export_users(
         self,
@@ -284,14 +285,6 @@ class Client:
         """Delete a tag. Its users stay known."""
         self._write("/v1/tags/drop", Kind.BULK_WRITE, tag=tag)
 
-    def drop_tags(self, tags: Iterable[str]) -> int:
-        """Delete all of ``tags`` or none, and return how many existed."""
-        return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, tags=_list_texts(tags))["dropped_count"])
-
-    def drop_prefix(self, prefix: str) -> int:
-        """Delete every tag that starts with ``prefix``, and return their number."""
-        return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, prefix=prefix)["dropped_count"])
-
     def delete_users(self, user_ids: Iterable[SupportsIndex | str]) -> None:
         """Remove users from every tag and from ``ALL``."""
         for batch in _split_ids(user_ids):
@@ -301,8 +294,9 @@ class Client:
         """Start again after a save, replace or drop of one of the expression's tags."""
         for attempt_count in itertools.count(1):
             try:
+                plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
                 with path.open("wb") as output:
-                    for part in self._fetch_parts(expression, fields):
+                    for part in self._fetch_parts(expression, plan):
                         shutil.copyfileobj(part, output)
                     output.flush()
                     os.fsync(output.fileno())
@@ -325,9 +319,8 @@ class Client:
     def _run_command(self, path: str, **fields: Any) -> Any:
         return self._send(Request(Kind.COMMAND, path, _encode_body(self._write_timeout, **fields), self._write_timeout))
 
-    def _fetch_parts(self, expression: str, fields: dict[str, Any]) -> Iterator[IO[bytes]]:
+    def _fetch_parts(self, expression: str, plan: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
-        plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
 
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
             # Planning has validated the tags against the whole cluster.

@@ -32,7 +32,7 @@ final class ParquetInputStream extends GeneratedInputStream {
             .quoteStrategy(new QuoteStrategy() {
                 @Override
                 public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-                    return lineNumber == 1 || TableImportReader.isNullMarker(value);
+                    return lineNumber == 1 || TableImportReader.needsQuotes(value);
                 }
             })
             .build(output);

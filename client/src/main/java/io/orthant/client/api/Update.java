@@ -1,5 +1,6 @@
 package io.orthant.client.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -26,6 +27,7 @@ public record Update(
         this(op, tag, new long[0], stringIds);
     }
 
+    @JsonIgnore
     public int getUserCount() {
         return userIds.length + stringIds.size();
     }

@@ -289,7 +289,16 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             columnTags[column] = Arrays.copyOf(columnTags[column], length);
         }
         System.arraycopy(buffer, start, columnTags[column], prefixLengths[column], end - start);
-        columnTagLengths[column] = length;
+        // pandas writes the integers of a column with missing values as 25.0.
+        columnTagLengths[column] = !isQuoted && isExactDecimal(CharBuffer.wrap(buffer, start, end - start))
+                ? length - ".0".length()
+                : length;
+    }
+
+    static boolean isExactDecimal(CharSequence value) {
+        return value.length() > 2
+                && value.charAt(value.length() - 2) == '.'
+                && EXACT_DECIMAL.matcher(value).matches();
     }
 
     static boolean isNullMarker(CharSequence value) {

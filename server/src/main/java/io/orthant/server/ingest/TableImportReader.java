@@ -236,9 +236,9 @@ public final class TableImportReader {
         return !layouts.isEmpty() && layouts.stream().allMatch(layout -> layout.opColumn() == TableLayout.ABSENT);
     }
 
-    /** Returns whether a field needs quotes in order not to stand for a missing value. */
-    public static boolean isNullMarker(String value) {
-        return TableBlockParser.isNullMarker(value);
+    /** Returns whether a field needs quotes in order not to stand for a missing value or an integer. */
+    public static boolean needsQuotes(String value) {
+        return TableBlockParser.isNullMarker(value) || TableBlockParser.isExactDecimal(value);
     }
 
     /** Returns whether a column with this name and value would mark a row as a removal. */

@@ -86,6 +86,14 @@ class TableImportTest {
     }
 
     @Test
+    void readsAnUnquotedWholeNumberAsAnInteger() throws IOException {
+        shell.runScript("printf 'user_id,level\\n1,2.0\\n2,\"2.0\"' | $ORTHANT import - --tag-columns level");
+
+        assertThat(listUsers("level:2")).containsExactly(1);
+        assertThat(listUsers("level:2.0")).containsExactly(2);
+    }
+
+    @Test
     void writesEachParquetTypeAsText() throws IOException {
         String output = shell.runScript(
                 "$ORTHANT import $TABLES/types.parquet --id-column uid --tag-columns day,flag,score,price,name,city,missing,blank");

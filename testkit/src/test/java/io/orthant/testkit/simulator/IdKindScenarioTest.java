@@ -50,6 +50,9 @@ class IdKindScenarioTest {
                 .isEqualTo(toIds(kind, LongStream.range(0, USER_COUNT).filter(user -> user % 7 != 0)));
         assertThat(listUsers("new")).isEqualTo(returningIds);
         if (kind != IdKind.DENSE) {
+            // Deleted data leaves the files within an hour.
+            scenario.getNode("n1").getMachine().shiftWallClock(45 * 60_000);
+            scenario.runForMillis(30_000);
             assertThat(isInSegmentFile(kind.toInteger(7))).isFalse();
         }
     }

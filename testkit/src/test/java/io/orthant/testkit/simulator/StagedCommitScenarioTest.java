@@ -228,10 +228,7 @@ class StagedCommitScenarioTest {
     }
 
     private CompletableFuture<Void> startDrop(String nodeId, String tag) {
-        return getCore(nodeId)
-                .getTagOperations()
-                .dropTags(TagSet.ofName(tag), OPTIONS)
-                .thenAccept(_ -> {});
+        return getCore(nodeId).getTagOperations().dropTags(TagSet.ofName(tag), OPTIONS);
     }
 
     /** Makes the writes of n5 arrive first in the left half, and those of n6 in the right half. */

@@ -17,8 +17,11 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
 import java.time.Duration;
@@ -143,10 +146,13 @@ class QueryResultsTest {
                             .map(index -> firstId + (index << IdInterval.CHUNK_BITS))
                             .toArray());
         }
-        simulation.awaitResult(queries.checkSave("part-0", EVERYWHERE));
-        assertThat(cluster.awaitError(queries.checkSave("ALL", EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
-                        .getDetail())
-                .contains("split");
+        // Isolated IDs take at most one bit each as rows.
+        simulation.awaitResult(queries.checkSave("ALL", EVERYWHERE));
+        List<Tile> tiles = List.of(new Tile(
+                "n1",
+                new Evaluation(
+                        null, IdInterval.ALL, 0, 0, new long[] {65 << 20}, new long[0], List.of(), List.of(), 0, 0)));
+        assertThatThrownBy(() -> SaveCost.checkHeapLimit(tiles, 256 << 20)).hasMessageContaining("split");
     }
 
     @Test

@@ -1,4 +1,0 @@
-package io.orthant.client.api;
-
-/** The number of tags that a drop has deleted. */
-public record DropResponse(int droppedCount) {}
