@@ -69,7 +69,7 @@ class RowDictionaryTest {
     @ParameterizedTest
     @EnumSource
     void randomHistoryKeepsEverySetOfUsers(IdKind kind) throws IOException {
-        for (int seed = 0; seed < Integer.getInteger("seeds", 3); seed++) {
+        for (int seed = 0; seed < Integer.getInteger("seeds", 6); seed++) {
             boolean isLarge =
                     kind == IdKind.DENSE || kind == IdKind.MIXED || (seed == 0 && kind != IdKind.COLLIDING_STRING);
             History history = new History(kind, seed, isLarge ? 150_000 : 5 << (5 * seed % 11));

@@ -81,8 +81,6 @@ class DiskFaultTest extends ReplicaHostFixture {
         assertThat(getDamageCount("n1")).isOne();
 
         stopNode("n1");
-        // The start has deleted the files that the power loss left without an image.
-        contents.keySet().retainAll(disk.listFiles());
         contents.forEach(disk::setContent);
         startNode("n1");
         awaitCount(0, 1000, "n1");

@@ -149,9 +149,14 @@ public final class SimulatedDisk {
         return Arrays.copyOf(files.get(name).bytes, getFileSize(name));
     }
 
-    /** Replaces the durable content of a file, which keeps its identity. */
+    /** Replaces the durable content of a file, which keeps its identity, or creates a missing file. */
     public void setContent(String name, byte[] content) {
         Inode inode = files.get(name);
+        if (inode == null) {
+            inode = new Inode(nextIdentity++);
+            files.put(name, inode);
+            durableFiles.put(name, inode);
+        }
         inode.bytes = content.clone();
         inode.size = content.length;
         inode.markSynced();
