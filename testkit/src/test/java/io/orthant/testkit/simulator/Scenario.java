@@ -3,6 +3,7 @@ package io.orthant.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import io.orthant.raft.Member;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
@@ -40,13 +41,20 @@ final class Scenario {
     private final List<SentMessage> sentMessages = new ArrayList<>();
 
     Scenario() {
+        this(IdType.INTEGER);
+    }
+
+    /** A cluster of string IDs starts empty, because {@link #clients} writes integers. */
+    Scenario(IdType idType) {
         cluster = new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(6, 16 << 20));
         simulation = cluster.getSimulation();
         clients = new CheckedCluster(cluster);
-        cluster.initialize();
+        cluster.initialize(idType);
         placeRange(RangeDescriptor.SYSTEM_RANGE_ID, List.of("n6", "n5", "n4"));
         placeRange(0, List.of("n1", "n2", "n3"));
-        updateInterval(IdInterval.ALL);
+        if (idType == IdType.INTEGER) {
+            updateInterval(IdInterval.ALL);
+        }
         simulation
                 .getNetwork()
                 .setObserver((_, receiverNodeId, _, message, _) ->

@@ -1,6 +1,7 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.IdType;
 import io.orthant.raft.Member;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.node.WireFormat;
@@ -98,20 +99,28 @@ final class SimulatedCluster {
 
     /** Starts all nodes and founds the cluster. */
     void initialize() {
+        initialize(IdType.INTEGER);
+    }
+
+    void initialize(IdType idType) {
         nodes.forEach(SimulatedNode::start);
         simulation.runFor(POLL_INTERVAL);
-        simulation.awaitResult(requestInitialization(RECOVERY_TIMEOUT));
+        simulation.awaitResult(requestInitialization(idType, RECOVERY_TIMEOUT));
         waitUntilRecovered();
     }
 
     /** Sends {@code init} to the first node; the future completes with any reply. */
     CompletableFuture<Void> requestInitialization(Duration timeout) {
+        return requestInitialization(IdType.INTEGER, timeout);
+    }
+
+    private CompletableFuture<Void> requestInitialization(IdType idType, Duration timeout) {
         CompletableFuture<Void> reply = new CompletableFuture<>();
         nodes.getFirst()
                 .sendRequest(
                         "init",
                         timeout.plus(SEED_CHECK_ALLOWANCE),
-                        core -> core.getAdmin().initialize(nodes.size(), timeout),
+                        core -> core.getAdmin().initialize(nodes.size(), idType, timeout),
                         (_, _) -> reply.complete(null));
         return reply;
     }
