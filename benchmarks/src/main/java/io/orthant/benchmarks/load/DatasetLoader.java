@@ -5,12 +5,15 @@ import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.IdKind;
 import io.orthant.client.BundleWriter;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -60,6 +63,11 @@ public final class DatasetLoader {
 
     /** Imports the data with {@code tagPrefix} before each tag name, and returns the number of pairs. */
     public long importCopy(String tagPrefix, int threadCount) throws IOException {
+        IdType expectedType = dataset.idKind().getIdType();
+        if (Retries.callWithRetries(client::getIdType) != expectedType) {
+            throw new IllegalArgumentException(
+                    dataset.idKind() + " IDs need a cluster founded with --id-type " + expectedType.getWireName());
+        }
         double pairsPerChunk = Dataset.CHUNK_SIZE
                 * IntStream.rangeClosed(1, dataset.tagCount())
                         .mapToDouble(dataset::getDensity)
@@ -113,6 +121,10 @@ public final class DatasetLoader {
         char[] scratch = new char[Dataset.CHUNK_SIZE];
         try {
             BundleWriter writer = new BundleWriter(output);
+            if (dataset.idKind() == IdKind.STRING) {
+                // Even empty tags must follow an ID table.
+                writer.write(List.of(), Map.of());
+            }
             for (int rank = 1; rank <= dataset.tagCount(); rank++) {
                 RoaringBitmap members = data.generateBitmap(rank, fromChunk, toChunk, scratch);
                 // The first bundle also creates the tags that may have no member at all.

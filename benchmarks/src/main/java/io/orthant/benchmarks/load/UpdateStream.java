@@ -86,16 +86,28 @@ final class UpdateStream {
         int from = 0;
         for (int to = 1; to <= keys.length; to++) {
             if (to == keys.length || keys[to] >> 32 != keys[from] >> 32) {
-                long[] userIds = new long[to - from];
+                long[] userIndexes = new long[to - from];
                 for (int index = from; index < to; index++) {
-                    userIds[index - from] = idKind.toInteger(pairs.userIds()[(int) keys[index]]);
+                    userIndexes[index - from] = pairs.userIds()[(int) keys[index]];
                 }
                 int pair = (int) keys[from];
                 Update.Op operation = pairs.isRemove()[pair] ? Update.Op.REMOVE : Update.Op.ADD;
-                updates.add(new Update(operation, tagNames[pairs.ranks()[pair]], userIds));
+                updates.add(createUpdate(operation, tagNames[pairs.ranks()[pair]], userIndexes));
                 from = to;
             }
         }
         return updates;
+    }
+
+    /** May overwrite {@code userIndexes}. */
+    private Update createUpdate(Update.Op operation, String tag, long[] userIndexes) {
+        if (idKind == IdKind.STRING) {
+            return new Update(
+                    operation,
+                    tag,
+                    Arrays.stream(userIndexes).mapToObj(idKind::toText).toList());
+        }
+        Arrays.setAll(userIndexes, index -> idKind.toInteger(userIndexes[index]));
+        return new Update(operation, tag, userIndexes);
     }
 }

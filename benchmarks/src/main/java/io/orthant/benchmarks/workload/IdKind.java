@@ -1,5 +1,6 @@
 package io.orthant.benchmarks.workload;
 
+import io.orthant.client.api.IdType;
 import java.util.UUID;
 
 /** The ID that a cluster gets for each user index of a data set. Every kind is injective, so counts do not depend on it. */
@@ -14,6 +15,10 @@ public enum IdKind {
     STRING;
 
     private static final long FIRST_MILLIS = 1L << 38;
+
+    public IdType getIdType() {
+        return this == STRING ? IdType.STRING : IdType.INTEGER;
+    }
 
     /** Returns the ID of a kind other than {@link #STRING}. */
     public long toInteger(long userIndex) {

@@ -33,7 +33,7 @@ final class BenchDatasetOptions {
     @Nullable
     Integer tagCount;
 
-    @Option(names = "--ids", description = "dense (default), snowflake or hashed.")
+    @Option(names = "--ids", description = "dense (default), snowflake, hashed or string.")
     IdKind idKind = IdKind.DENSE;
 
     @Option(

@@ -53,7 +53,7 @@ final class BenchLocalCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        LocalClusterOptions options = LocalClusterOptions.ofFreePorts(nodeCount);
+        LocalClusterOptions options = LocalClusterOptions.ofFreePorts(nodeCount).withIdType(dataset.idKind.getIdType());
         options = heap == null ? options : options.withHeap(heap);
         PrintWriter output = spec.commandLine().getOut();
         try (LocalCluster cluster = LocalCluster.start(directory, isSecure ? options.withSecurity() : options);
