@@ -22,7 +22,8 @@ under a 16-way tree, followed by appended IDs in a hash table. A renumbering sor
 | Strings in a batch | Inside the chunk blocks of `IdSet`, with their positions. Routing, staging and paging stay unchanged, and only the entry node hashes | One table of strings per batch, not built. It would shrink bulk loads, which now log about 13 bytes plus the string per pair |
 | Hash of a string | SHA-256, because a warehouse must repeat `SAMPLE` | xxHash |
 
-The thresholds in `DensityPolicy` are derived from the targets, not tuned by measurement.
+The thresholds in `DensityPolicy` are derived from the targets, not tuned by measurement. The first one, 5/6, gave half-dense IDs
+a dictionary, whose bytes made a small range split in `ControllerTest`.
 
 ## Outside the store
 
@@ -38,14 +39,28 @@ The first renumbering kept only the rows of known users. The members of a staged
 ## Measurements
 
 The targets are a count within 1.2x of dense IDs, an update within 1.5x, and 12 more bytes per integer ID.
-`io.orthant.benchmarks.ids.IdBenchmark` measures them on one thread and checks every count. **They are not measured at full size.**
-One run with 2^22 users did not finish within 170 s on a 32-core machine whose load average reached 97.
-`RowDictionaryTest` shows at most 9 bytes per sparse integer after a renumbering, and none for dense IDs.
+`io.orthant.benchmarks.ids.IdBenchmark` measures them on one thread and checks every count. One run with `--users 4194304 --rounds 9` at commit 5420fd7
+took 4.5 minutes on a shared 32-core machine (load average 19 to 42), without the server's compiler options. The kinds alternate in each round.
+The figures are thread CPU time, as median (minimum to maximum). All 19,248 answers and 240,000 tag sizes were right.
+
+| | Dense | Snowflake | Hashed | String |
+|---|---|---|---|---|
+| Count, microseconds | 456 (425 to 563) | 485 (420 to 539) | 498 (452 to 788) | 491 (469 to 538) |
+| Count, ratio | 1 | 1.06 | 1.09 | 1.08 |
+| Update, ns per pair | 583 (545 to 602) | 811 (757 to 896) | 853 (833 to 948) | 1,395 (1,248 to 1,500) |
+| Update, ratio | 1 | 1.39 | 1.46 | **2.39** |
+| Dictionary, bytes per user | 0 | 8.6 | 8.6 | 52.8 |
+| Resident bytes per user | 96.6 | 105.1 | **115.1** | 159.1 |
+| Export, ns per ID | 1.1 | 127 | 214 | 396 |
+
+Counts meet the target. Updates of strings miss it, and were not profiled; each pair allocates a `StringId` and copies the stored text to compare it.
+A hashed ID takes 18.5 more bytes in all, of which 8.6 are the dictionary's.
 
 ## Open
 
-- `orthant bench --ids snowflake|hashed` has not run on a cluster, and does not support strings.
-- The simulator has one scripted scenario per integer kind. It has no strings, and its random runs use only listed rows.
+- The benchmark has not run with 2^26 users, and `heavy`, `many-tags` and `many-users` have not run on dense rows.
+- `orthant bench --exports` and `--bulk` use Roaring bitmaps, so they do not work with `--ids string`.
+- The simulator has one scripted scenario per kind of ID, and one for colliding strings. Its random runs use only listed integers.
 - Hashing turns the runs of clustered tags into lists, which no dictionary undoes.
 - A query on part of a range scans all appended IDs. Digests cover a string's position, not its bytes.
 - `ImportTest` has not run since the charges per chunk were removed, and `IdSelector` has no test of its own for colliding strings.

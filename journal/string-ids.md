@@ -47,8 +47,8 @@ The entry node expands a bundle to one string per pair: about 49 bytes for a UUI
 hold the same encoding. An ID table inside `UpdateBatch` would remove that cost from both. It was not built, because partitioning
 and every other reader of a batch would have to resolve indexes.
 
-## Not verified
+## Verification
 
-No test has run on real processes yet: `StringIdsTest`, `KafkaIngestTest.readsStringIdsInAClusterOfStrings`, Python's
-`test_string_ids`, the console's test, and the existing end-to-end tests on the changed code. Error Prone and NullAway have not
-completed on it either. The byte counts above follow from the encodings; no speed was measured.
+`StringIdsTest`, `KafkaIngestTest.readsStringIdsInAClusterOfStrings`, Python's `test_string_ids` and the console's test pass
+on real processes. `IdKindScenarioTest` checks in the simulator that a deleted string leaves the segment files, also with a hash of 14 bits.
+No test searches the write-ahead log for it. The byte counts above follow from the encodings; [dense rows](dense-rows.md) has the measured costs.
