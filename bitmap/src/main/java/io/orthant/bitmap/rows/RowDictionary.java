@@ -177,6 +177,11 @@ public final class RowDictionary {
         return hasDeletedUsers || hasRowsOutsideInterval;
     }
 
+    /** Returns whether the other half of a split still takes rows. */
+    public boolean hasRowsOutsideInterval() {
+        return hasRowsOutsideInterval;
+    }
+
     /** Returns a number above every assigned row. */
     public int getRowCount() {
         return tiles.getTileCount() * TileMap.TILE_ROWS;

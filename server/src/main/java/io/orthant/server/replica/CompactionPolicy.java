@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.segment.PurgeState;
 import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.segment.SegmentSource;
@@ -77,8 +78,8 @@ final class CompactionPolicy {
         if (waitedMillis >= OVERDUE_MILLIS) {
             return Urgency.OVERDUE;
         }
-        boolean slowsCounts = store.getVisibleShare() < 1
-                || store.getVersion().getDictionary().needsRenumbering();
+        RowDictionary dictionary = store.getVersion().getDictionary();
+        boolean slowsCounts = dictionary.hasRowsOutsideInterval() || dictionary.needsRenumbering();
         return slowsCounts || waitedMillis >= PURGE_DELAY_MILLIS ? Urgency.DUE : Urgency.NONE;
     }
 
