@@ -310,7 +310,7 @@ paths:
     post:
       operationId: dropTag
       tags: [Writes]
-      summary: Drop a tag
+      summary: Drop tags, given exactly one of tag, tags and prefix
       x-role: write
       requestBody:
         required: true
@@ -318,11 +318,20 @@ paths:
           application/json:
             schema:
               allOf: [{ $ref: "#/components/schemas/WriteFields" }]
-              required: [tag]
               properties:
                 tag: { $ref: "#/components/schemas/Tag" }
+                tags: { type: array, maxItems: 4000, items: { $ref: "#/components/schemas/Tag" } }
+                prefix: { type: string, minLength: 1 }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200":
+          description: The number of tags that existed; 0 for a retry of a committed drop.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dropped_count]
+                properties:
+                  dropped_count: { type: integer, minimum: 0 }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/users/delete:

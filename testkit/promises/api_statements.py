@@ -175,8 +175,8 @@ class ApiCheck:
         self.expect_result("/v1/users/delete", {"user_ids": [right]}, {})
         self.expect_users(f"{tag} OR {saved}", set())
         self.expect_users("ALL", set(), from_id=right, to_id=right + 2)
-        for _ in range(2):
-            self.expect_result("/v1/tags/drop", {"tag": tag}, {})
+        for dropped_count in (1, 0):
+            self.expect_result("/v1/tags/drop", {"tag": tag}, {"dropped_count": dropped_count})
         self.expect_result("/v1/updates", {"updates": [self.build_update("cycle", [left], "remove")]}, {})
         self.expect_error("/v1/count", {"expression": tag}, "unknown_tag")
         self.expect_users(f"ANY({tag}*, {tag})", set(), allow_unknown_tags=True)

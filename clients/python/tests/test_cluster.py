@@ -177,7 +177,8 @@ def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatc
             list(client.iterate_users("saved"))
         client.export_users("saved", tmp_path / "users.txt")
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(C)
-    client.drop_tag("saved")
+    assert client.drop_tags(["saved", "absent"]) == 1
+    assert client.drop_prefix("saved") == 0
 
 
 def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:

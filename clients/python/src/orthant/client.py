@@ -285,6 +285,14 @@ class Client:
         """Delete a tag. Its users stay known."""
         self._write("/v1/tags/drop", Kind.BULK_WRITE, tag=tag)
 
+    def drop_tags(self, tags: Iterable[str]) -> int:
+        """Delete all of ``tags`` or none, and return how many existed."""
+        return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, tags=_list_texts(tags))["dropped_count"])
+
+    def drop_prefix(self, prefix: str) -> int:
+        """Delete every tag that starts with ``prefix``, and return their number."""
+        return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, prefix=prefix)["dropped_count"])
+
     def delete_users(self, user_ids: Iterable[SupportsIndex | str]) -> None:
         """Remove users from every tag and from ``ALL``."""
         for batch in _split_ids(user_ids):

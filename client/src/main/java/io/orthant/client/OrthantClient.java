@@ -6,6 +6,7 @@ import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
+import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
 import io.orthant.client.api.IdType;
@@ -301,6 +302,21 @@ public final class OrthantClient implements AutoCloseable {
     public CompletableFuture<Void> dropTagAsync(String tag) {
         return sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, json -> json.writeStringField("tag", tag))
                 .thenAccept(body -> {});
+    }
+
+    /** Drops all of {@code tags} or none, and returns how many existed. */
+    public int dropTags(List<String> tags) {
+        return sendDrop(json -> Bodies.writeStrings(json, "tags", tags));
+    }
+
+    /** Drops every tag that starts with {@code prefix}, and returns their number. */
+    public int dropPrefix(String prefix) {
+        return sendDrop(json -> json.writeStringField("prefix", prefix));
+    }
+
+    private int sendDrop(Bodies.FieldWriter fields) {
+        return Bodies.parse(await(sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, fields)), DropResponse.class)
+                .droppedCount();
     }
 
     /** Removes users from every tag and from {@code ALL}. */

@@ -3,23 +3,31 @@ package io.orthant.cli.command;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.OrthantClient;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drop", description = "Delete tags. Their users stay known.")
+@Command(name = "drop", description = "Delete tags and print their number. Their users stay known.")
 public final class DropCommand implements Runnable {
-    @Parameters(arity = "1..*", paramLabel = "TAG")
+    @Parameters(paramLabel = "TAG")
     private List<String> tags = List.of();
+
+    @Option(names = "--prefix", paramLabel = "PREFIX", description = "Delete every tag that starts with this text.")
+    private @Nullable String prefix;
 
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {
+        if (tags.isEmpty() == (prefix == null)) {
+            throw new IllegalArgumentException("pass either tag names or --prefix");
+        }
         try (OrthantClient client = connection.connect()) {
             tags.stream().filter(tag -> tag.contains("*")).forEach(tag -> requireExistingTag(client, tag));
-            tags.forEach(client::dropTag);
+            System.out.println(prefix == null ? client.dropTags(tags) : client.dropPrefix(prefix));
         }
     }
 
@@ -30,7 +38,7 @@ public final class DropCommand implements Runnable {
                 .noneMatch(existing -> existing.tag().equals(name))) {
             throw new IllegalArgumentException(
                     "no tag is named " + TagNames.describe(name)
-                            + ", and drop does not expand *; nothing was dropped. List the names with: orthant tags --prefix PREFIX");
+                            + ", and drop does not expand *; nothing was dropped. To drop all tags of a prefix, use: orthant drop --prefix PREFIX");
         }
     }
 }

@@ -221,7 +221,18 @@ class ApiContractTest {
         writer.post("/v1/tags/save", "{'tag': 'saved', 'expression': 'caf\u00e9'}")
                 .expectJson("{'count': 3}");
         writer.post("/v1/users/delete", "{'user_ids': [202]}").expectJson("{}");
-        writer.post("/v1/tags/drop", "{'tag': 'caf\u00e9'}").expectJson("{}");
+        writer.post("/v1/tags/drop", "{'tag': 'caf\u00e9'}").expectJson("{'dropped_count': 1}");
+        for (int day = 1; day <= 4; day++) {
+            writer.post("/v1/tags/save", "{'tag': 'old:" + day + "', 'expression': 'NOT ALL'}")
+                    .expectJson("{'count': 0}");
+        }
+        writer.post("/v1/tags/drop", "{'prefix': ''}").expectProblem(400, "invalid_request", "empty prefix");
+        writer.post("/v1/tags/drop", "{'prefix': 'old:', 'tag': 'old:1'}")
+                .expectProblem(400, "invalid_request", "exactly one");
+        writer.post("/v1/tags/drop", "{'tags': ['old:1', '']}").expectProblem(400, "invalid_request", "tags[1]");
+        writer.post("/v1/tags/drop", "{'tags': ['old:1', 'old:1', 'old:9']}").expectJson("{'dropped_count': 1}");
+        writer.post("/v1/tags/drop", "{'prefix': 'old:'}").expectJson("{'dropped_count': 3}");
+        writer.post("/v1/tags/drop", "{'tag': 'old:2'}").expectJson("{'dropped_count': 0}");
         api.post("/v1/users", "{'expression': 'saved'}").expectJson("{'user_ids': [201, 80000], 'next_id': null}");
         api.post("/v1/count", "{'expression': 'caf\u00e9'}").expectProblem(400, "unknown_tag", "caf\u00e9");
     }

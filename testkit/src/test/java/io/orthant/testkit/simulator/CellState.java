@@ -39,6 +39,10 @@ record CellState(long bits) {
         return withMembers(tag, getMembers(tag) & ~users);
     }
 
+    CellState withoutTags() {
+        return new CellState(bits & (-1L << (8 * KNOWN_USERS)));
+    }
+
     CellState deleteUsers(int users) {
         return new CellState(bits & ~(users * 0x0101010101L));
     }

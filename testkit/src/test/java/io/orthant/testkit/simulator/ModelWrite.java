@@ -38,7 +38,7 @@ record ModelWrite(
     static ModelWrite drawWrite(RandomGenerator random, int producer, int maxFillerCount) {
         int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
         return switch (random.nextInt(20)) {
-            case 0 -> createDrop(producer, tag);
+            case 0 -> tag == 0 ? createPrefixDrop(producer) : createDrop(producer, tag);
             case 1 -> drawDeletion(random, producer);
             case 2, 3, 4 -> drawSave(random, producer, tag);
             default -> drawUpdate(random, producer, maxFillerCount);
@@ -104,6 +104,16 @@ record ModelWrite(
                 (_, state) -> state.withMembers(tag, 0),
                 null,
                 new TagChange(tag, List.of(), false));
+    }
+
+    private static ModelWrite createPrefixDrop(int producer) {
+        TagSet targets = TagSet.ofPrefix(Users.getTagPrefix(producer));
+        return new ModelWrite(
+                "drop " + targets,
+                (core, options) -> core.getTagOperations().dropTags(targets, options),
+                (_, state) -> state.withoutTags(),
+                null,
+                null);
     }
 
     static ModelWrite drawReplacement(RandomGenerator random, int producer, int tag) {

@@ -228,7 +228,10 @@ class StagedCommitScenarioTest {
     }
 
     private CompletableFuture<Void> startDrop(String nodeId, String tag) {
-        return getCore(nodeId).getTagOperations().dropTags(TagSet.ofName(tag), OPTIONS);
+        return getCore(nodeId)
+                .getTagOperations()
+                .dropTags(TagSet.ofName(tag), OPTIONS)
+                .thenAccept(_ -> {});
     }
 
     /** Makes the writes of n5 arrive first in the left half, and those of n6 in the right half. */

@@ -5,6 +5,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -13,8 +14,12 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point of the operations on whole tags, each of which takes effect in all ranges or in none. Any thread may call
@@ -22,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * names must be normalized.
  */
 public final class TagCoordinator {
+    private static final int TAG_PAGE_SIZE = 4000;
+
     private final Environment environment;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
@@ -61,18 +68,53 @@ public final class TagCoordinator {
                 .thenApply(count -> new CountResponse(count, null, unknownTags.isEmpty() ? null : unknownTags));
     }
 
-    public CompletableFuture<Void> dropTags(TagSet targets, WriteOptions options) {
+    /** Returns the number of dropped tags, which is 0 if an earlier attempt of the request has committed. */
+    public CompletableFuture<Integer> dropTags(TagSet targets, WriteOptions options) {
         TagTransaction transaction = createTransaction(new TagOperation.Drop(targets), options);
+        Set<String> existingTags = new HashSet<>();
         return transaction
-                .stageOperation()
+                .stageOperation(_ -> collectExistingTags(targets, transaction, existingTags))
                 .thenCompose(_ -> transaction.commitOperation())
-                .thenAccept(_ -> {});
+                .thenApply(_ -> existingTags.size());
     }
 
     /** Starts a replace. The caller must commit or abort it, because {@code targets} stay locked until then. */
     public CompletableFuture<TagReplacement> beginReplacement(TagSet targets, WriteOptions options) {
         TagTransaction transaction = createTransaction(new TagOperation.Replace(targets), options);
         return transaction.stageOperation().thenApply(_ -> new TagReplacement(transaction, targets));
+    }
+
+    /** Runs under the locks. A tag may exist in some ranges only, so the replies of the ranges cannot be summed instead. */
+    private CompletableFuture<Void> collectExistingTags(
+            TagSet targets, TagTransaction transaction, Set<String> result) {
+        CompletableFuture<Void> reads = CompletableFuture.allOf();
+        if (!targets.names().isEmpty()) {
+            reads = queries.computeBreakdown(
+                            "NOT ALL",
+                            new TagSelection(null, targets.names(), null),
+                            createReadOptions(true, transaction.getRemainingTimeout()))
+                    .thenAccept(response -> {
+                        result.addAll(targets.names());
+                        Objects.requireNonNullElse(response.unknownTags(), List.<String>of())
+                                .forEach(result::remove);
+                    });
+        }
+        for (String prefix : targets.prefixes()) {
+            reads = reads.thenCompose(_ -> collectPages(prefix, null, transaction, result));
+        }
+        return reads;
+    }
+
+    private CompletableFuture<Void> collectPages(
+            String prefix, @Nullable String fromTag, TagTransaction transaction, Set<String> result) {
+        return queries.listTags(
+                        prefix, fromTag, TAG_PAGE_SIZE, createReadOptions(true, transaction.getRemainingTimeout()))
+                .thenCompose(page -> {
+                    page.tags().forEach(tag -> result.add(tag.tag()));
+                    return page.nextTag() == null
+                            ? CompletableFuture.allOf()
+                            : collectPages(prefix, page.nextTag(), transaction, result);
+                });
     }
 
     /** Counts for a repeated request, whose first attempt has committed. */

@@ -2,6 +2,9 @@ package io.orthant.server.http.endpoint;
 
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.server.coordinator.tags.TagCoordinator;
@@ -25,11 +28,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Updates, imports, and the operations on whole tags and users. */
 public final class WriteEndpoints {
     /** A batch of an import may wait for ranges to be cut and placed. */
     private static final Duration DEFAULT_IMPORT_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Every range logs and stores the whole list. */
+    private static final int MAX_DROP_LIST_SIZE = 4000;
 
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
@@ -51,7 +58,14 @@ public final class WriteEndpoints {
         return List.of(
                 createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, updatesField),
                 createWrite("/users/delete", Input.BULK_JSON, Execution.AUDITED, this::deleteUsers, userIdsField),
-                createWrite("/tags/drop", Input.JSON, Execution.AUDITED, this::dropTag, Fields.TAG),
+                createWrite(
+                        "/tags/drop",
+                        Input.JSON,
+                        Execution.AUDITED,
+                        this::dropTags,
+                        Fields.TAG,
+                        Fields.TAGS,
+                        Fields.PREFIX),
                 createWrite(
                         "/tags/save",
                         Input.JSON,
@@ -107,9 +121,33 @@ public final class WriteEndpoints {
         return writes.deleteUsers(request.getParameters().require(userIdsField), getWriteOptions(request));
     }
 
-    private CompletableFuture<?> dropTag(Request request) {
-        return tagOperations.dropTags(
-                TagSet.ofName(request.getParameters().require(Fields.TAG)), getWriteOptions(request));
+    private CompletableFuture<?> dropTags(Request request) {
+        return tagOperations
+                .dropTags(getDropTargets(request.getParameters()), getWriteOptions(request))
+                .thenApply(DropResponse::new);
+    }
+
+    private static TagSet getDropTargets(Parameters parameters) {
+        String prefix = parameters.find(Fields.PREFIX);
+        List<String> tags = parameters.find(Fields.TAGS);
+        if (Stream.of(Fields.TAG, Fields.TAGS, Fields.PREFIX)
+                        .filter(field -> parameters.find(field) != null)
+                        .count()
+                != 1) {
+            throw Parameters.createError("exactly one of the fields \"tag\", \"tags\" and \"prefix\" is required");
+        }
+        if (prefix != null) {
+            if (prefix.isEmpty()) {
+                throw Parameters.createError("prefix: an empty prefix would drop every tag");
+            }
+            return TagSet.ofPrefix(prefix);
+        }
+        if (tags != null && tags.size() > MAX_DROP_LIST_SIZE) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "tags: the limit is " + MAX_DROP_LIST_SIZE + " names; drop more by prefix");
+        }
+        return tags == null ? TagSet.ofName(parameters.require(Fields.TAG)) : new TagSet(tags, List.of());
     }
 
     private CompletableFuture<?> saveTag(Request request) {
