@@ -349,6 +349,26 @@ paths:
               required: [user_ids]
               properties:
                 user_ids: { type: array, maxItems: 1000000, items: { $ref: "#/components/schemas/UserId" } }
+                suppress: { type: boolean, default: false, description: Also ignore every later add of these users. }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/users/unsuppress:
+    post:
+      operationId: unsuppressUsers
+      tags: [Writes]
+      summary: Let suppressed users be added again
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/WriteFields" }]
+              required: [user_ids]
+              properties:
+                user_ids: { type: array, maxItems: 1000000, items: { $ref: "#/components/schemas/UserId" } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }

@@ -189,8 +189,12 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     client.apply_updates([Update("add", name, [first_id + 2, first_id + 3]), Update("remove", name, [first_id + 3])])
     client.remove_users(name, [first_id])
     assert client.save_tag("copy", tag(name)) == 2
-    client.delete_users([first_id + 1])
+    client.delete_users([first_id + 1], suppress=True)
+    client.add_users("copy", [first_id + 1])
+    client.unsuppress_users([first_id + 1])
     assert client.list_users(ALL & tag("copy")).user_ids == [first_id + 2]
+    client.add_users("copy", [first_id + 1])
+    assert client.count("copy") == 2
     client.drop_tag("copy")
     with pytest.warns(orthant.UnknownTagsWarning, match="copy"):
         assert client.count("copy", allow_unknown_tags=True) == 0

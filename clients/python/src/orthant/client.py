@@ -293,10 +293,16 @@ class Client:
         """Delete every tag that starts with ``prefix``, and return their number."""
         return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, prefix=prefix)["dropped_count"])
 
-    def delete_users(self, user_ids: Iterable[SupportsIndex | str]) -> None:
-        """Remove users from every tag and from ``ALL``."""
+    def delete_users(self, user_ids: Iterable[SupportsIndex | str], *, suppress: bool = False) -> None:
+        """Remove users from every tag and from ``ALL``. With ``suppress``, the cluster ignores later adds of them."""
+        fields = {"suppress": True} if suppress else {}
         for batch in _split_ids(user_ids):
-            self._write("/v1/users/delete", Kind.BULK_WRITE, user_ids=batch)
+            self._write("/v1/users/delete", Kind.BULK_WRITE, user_ids=batch, **fields)
+
+    def unsuppress_users(self, user_ids: Iterable[SupportsIndex | str]) -> None:
+        """Let later adds of suppressed users apply again. It restores no tag."""
+        for batch in _split_ids(user_ids):
+            self._write("/v1/users/unsuppress", Kind.BULK_WRITE, user_ids=batch)
 
     def _write_parts(self, expression: str, fields: dict[str, Any], path: Path) -> None:
         """Start again after a save, replace or drop of one of the expression's tags."""

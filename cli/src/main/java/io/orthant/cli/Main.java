@@ -27,6 +27,7 @@ import io.orthant.cli.command.ServerCommand;
 import io.orthant.cli.command.SplitCommand;
 import io.orthant.cli.command.TagsCommand;
 import io.orthant.cli.command.TokenCommand;
+import io.orthant.cli.command.UnsuppressUsersCommand;
 import io.orthant.cli.command.UsersCommand;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
@@ -71,6 +72,7 @@ public final class Main {
             SaveCommand.class,
             DropCommand.class,
             DeleteUsersCommand.class,
+            UnsuppressUsersCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             InitCommand.class,

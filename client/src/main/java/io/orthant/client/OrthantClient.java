@@ -341,6 +341,34 @@ public final class OrthantClient implements AutoCloseable {
                 .thenAccept(body -> {});
     }
 
+    /** Deletes users, also unknown ones, and makes the cluster ignore every later add of them. */
+    public void suppressUsers(long... userIds) {
+        sendSuppression(json -> Bodies.writeUserIds(json, userIds));
+    }
+
+    public void suppressUsers(List<String> userIds) {
+        sendSuppression(json -> Bodies.writeStrings(json, "user_ids", userIds));
+    }
+
+    /** Lets later adds of these users apply again. It restores no tag. */
+    public void unsuppressUsers(long... userIds) {
+        await(sendWrite("/v1/users/unsuppress", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds)));
+    }
+
+    public void unsuppressUsers(List<String> userIds) {
+        await(sendWrite(
+                "/v1/users/unsuppress",
+                RequestKind.BULK_WRITE,
+                json -> Bodies.writeStrings(json, "user_ids", userIds)));
+    }
+
+    private void sendSuppression(Bodies.FieldWriter userIds) {
+        await(sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> {
+            userIds.writeFields(json);
+            json.writeBooleanField("suppress", true);
+        }));
+    }
+
     public IdType getIdType() {
         return get("/v1/cluster", ClusterResponse.class).idType();
     }

@@ -27,7 +27,11 @@ public final class UpdateBatch {
         /** Removes IDs from every tag and from the known users. Has no tag. */
         DELETE_USERS,
         /** Adds IDs to the known users only. Has no tag. */
-        ADD_KNOWN_USERS;
+        ADD_KNOWN_USERS,
+        /** Like {@code DELETE_USERS}, and makes every later addition omit these IDs. Has no tag. */
+        SUPPRESS_USERS,
+        /** Lets later additions include these IDs again. Has no tag. */
+        UNSUPPRESS_USERS;
 
         private boolean affectsEveryRange() {
             return this == CLEAR || this == DROP;

@@ -17,6 +17,7 @@ final class BatchMapper {
     private static final int MAX_BATCHED_CARDINALITY = 256;
 
     private final RowDictionary dictionary;
+
     private final RowSorter rows = new RowSorter();
     private long[] searchedIds = new long[0];
     private int searchedCount;
@@ -27,30 +28,63 @@ final class BatchMapper {
         this.dictionary = dictionary;
     }
 
-    UpdateBatch mapBatch(UpdateBatch batch) {
+    IdSet findRows(IdSet userIds) {
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.REMOVE, UpdateBatch.NO_TAG, userIds)
+                .build();
+        searchIds(batch);
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            mapIds(update, false);
+        }
+        return rows.takeRows();
+    }
+
+    UpdateBatch mapBatch(UpdateBatch batch, SuppressedRows suppressed) {
+        searchIds(batch);
+        UpdateBatch.Builder result = new UpdateBatch.Builder(batch.getBytes().length);
+        IdSet.Builder sortedRows = new IdSet.Builder();
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            int firstSearch = nextSearch;
+            mapIds(update, assignsRows(update));
+            switch (update.getKind()) {
+                case DELETE_USERS -> deleteRows(suppressed, result);
+                case SUPPRESS_USERS -> {
+                    deleteRows(suppressed, result);
+                    nextSearch = firstSearch;
+                    mapIds(update, true);
+                    suppressed.addRows(rows.takeRows());
+                }
+                case UNSUPPRESS_USERS -> dictionary.retireRows(suppressed.removeRows(rows.takeRows()));
+                default -> {
+                    rows.removeRows(suppressed);
+                    rows.drainRows(sortedRows);
+                    result.appendWithIds(update, sortedRows);
+                }
+            }
+        }
+        return result.build();
+    }
+
+    private void mapIds(UpdateBatch.Cursor update, boolean assignsRows) {
+        for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
+            mapChunk(chunk, assignsRows);
+        }
+    }
+
+    private void deleteRows(SuppressedRows suppressed, UpdateBatch.Builder result) {
+        rows.removeRows(suppressed);
+        IdSet deletedRows = rows.takeRows();
+        dictionary.retireRows(deletedRows);
+        result.append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, deletedRows);
+    }
+
+    private void searchIds(UpdateBatch batch) {
         Set<Long> denseChunks = scanBatch(batch);
         if (!denseChunks.isEmpty()) {
             dictionary.addDirectTiles(denseChunks);
             scanBatch(batch);
         }
         lowerBounds = dictionary.getListedIds().base.findLowerBounds(searchedIds, searchedCount);
-
-        UpdateBatch.Builder result = new UpdateBatch.Builder(batch.getBytes().length);
-        IdSet.Builder sortedRows = new IdSet.Builder();
-        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
-                mapChunk(chunk, assignsRows(update));
-            }
-            if (update.getKind() == UpdateBatch.Kind.DELETE_USERS) {
-                IdSet deletedRows = rows.takeRows();
-                dictionary.retireRows(deletedRows);
-                result.append(update.getKind(), UpdateBatch.NO_TAG, deletedRows);
-            } else {
-                rows.drainRows(sortedRows);
-                result.appendWithIds(update, sortedRows);
-            }
-        }
-        return result.build();
     }
 
     /** Collects the IDs to search for, and returns the chunks that should get a direct tile. */

@@ -82,10 +82,16 @@ public final class RowDictionary {
 
     /**
      * Returns the same updates with rows instead of IDs. Additions assign rows, the other kinds omit IDs without one, and
-     * {@code DELETE_USERS} retires its rows.
+     * {@code DELETE_USERS} retires its rows. The result omits the rows of {@code suppressed}, which this call updates: a
+     * suppression becomes a {@code DELETE_USERS}.
      */
-    public UpdateBatch toRows(UpdateBatch batch) {
-        return new BatchMapper(this).mapBatch(batch);
+    public UpdateBatch toRows(UpdateBatch batch, SuppressedRows suppressed) {
+        return new BatchMapper(this).mapBatch(batch, suppressed);
+    }
+
+    /** Returns the rows that {@code userIds} have, including direct rows without a user. It changes nothing. */
+    public IdSet findRows(IdSet userIds) {
+        return new BatchMapper(this).findRows(userIds);
     }
 
     /** Returns the IDs of {@code rows}, none of which may be retired. */

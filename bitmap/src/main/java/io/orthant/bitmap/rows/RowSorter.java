@@ -31,6 +31,20 @@ final class RowSorter {
         return wordsByTile.computeIfAbsent(tile, _ -> new long[IdSet.WORD_COUNT]);
     }
 
+    void removeRows(SuppressedRows suppressed) {
+        if (suppressed.isEmpty()) {
+            return;
+        }
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (!suppressed.containsRow(rows[index])) {
+                rows[keptCount++] = rows[index];
+            }
+        }
+        count = keptCount;
+        wordsByTile.forEach(suppressed::clearBits);
+    }
+
     /** Moves the collected rows to the empty {@code target}. */
     void drainRows(IdSet.Builder target) {
         int tileCount = (maxRow >>> TileMap.TILE_BITS) + 1;

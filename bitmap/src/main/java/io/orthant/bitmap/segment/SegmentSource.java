@@ -42,7 +42,7 @@ public final class SegmentSource implements TagSource {
                 if (tagRecord.kind() == TagRecord.Kind.DROPPED) {
                     return;
                 }
-                if (heap.hasRoom() || key.equals(TagKey.KNOWN_USERS)) {
+                if (heap.hasRoom() || key.isAlwaysResident()) {
                     loader.addTag(key, tagRecord.content());
                 } else {
                     loader.addColdTag(key);

@@ -27,7 +27,7 @@ final class BatchWriter {
     }
 
     void applyBatch(UpdateBatch idBatch) {
-        UpdateBatch batch = content.dictionary.toRows(idBatch);
+        UpdateBatch batch = content.toRows(idBatch);
         TagKey[] keys = new TagKey[PREFETCH_COUNT];
         TagKey.BatchResolver resolver = new TagKey.BatchResolver(batch.getBytes(), keys.length);
         UpdateBatch.Cursor ahead = batch.openCursor();

@@ -90,7 +90,7 @@ final class BlockCodec {
         return RowSet.ofTiles(Blocks.getTileCount(handle), (fromTile, toTile) -> readTiles(handle, fromTile, toTile));
     }
 
-    private static IdSet readTiles(long handle, int fromTile, int toTile) {
+    static IdSet readTiles(long handle, int fromTile, int toTile) {
         long meanBytes = Blocks.getByteCount(handle) * (toTile - fromTile) / Blocks.getTileCount(handle);
         IdSet.Builder rows = new IdSet.Builder((int) meanBytes + 8 * (toTile - fromTile));
         switch (Blocks.getEncoding(handle)) {

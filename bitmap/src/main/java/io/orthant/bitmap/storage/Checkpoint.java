@@ -51,7 +51,7 @@ public final class Checkpoint {
                 : null;
     }
 
-    /** Returns the rows that a renumbering must keep: the known users and the members of staged copies, unless hidden. */
+    /** Returns the rows that a renumbering must keep: the members of the internal tags, unless hidden. */
     public RowSet readUsedRows() {
         List<TagKey> keys = listKeys().stream().filter(TagKey::isInternal).toList();
         return new RowSet(

@@ -18,8 +18,7 @@ final class EvictionClock {
                 Entries.setAccessed(entry, false);
             } else if (block != 0
                     && content.log.isSaved(Entries.getRewritePosition(entry))
-                    // Every add reads the known users.
-                    && !key.equals(TagKey.KNOWN_USERS)) {
+                    && !key.isAlwaysResident()) {
                 evictedBytes += content.heap.getCapacity(block);
                 editor.replaceBlock(content.directory.provideEntry(key), Blocks.COLD);
             }

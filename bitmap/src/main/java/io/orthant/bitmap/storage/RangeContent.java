@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
@@ -106,6 +107,11 @@ final class RangeContent {
             source.release();
         }
         source = newSource;
+    }
+
+    /** Maps the IDs of {@code batch} to rows, and applies its suppressions. Every write passes through here. */
+    UpdateBatch toRows(UpdateBatch batch) {
+        return dictionary.toRows(batch, new SuppressionList(this));
     }
 
     boolean hasTag(TagKey key) {

@@ -292,9 +292,9 @@ public final class RangeStore implements AutoCloseable {
             new TagEditor(content.heap).replaceRows(content.directory.provideEntry(key), tag.computeMembers());
         }
 
-        /** Adds a tag that is loaded when a query first reads it. The known users are loaded at once. */
+        /** Adds a tag that is loaded when a query first reads it. One that is always resident is loaded at once. */
         public void addColdTag(TagKey key) {
-            if (key.equals(TagKey.KNOWN_USERS)) {
+            if (key.isAlwaysResident()) {
                 addTag(key, source.readTag(key));
             } else {
                 keys.add(key);

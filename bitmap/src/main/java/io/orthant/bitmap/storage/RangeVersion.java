@@ -135,13 +135,13 @@ public final class RangeVersion {
         return Entries.BYTES + Blocks.getByteCount(getContent().directory.getHandle(TagKey.of(tag)));
     }
 
-    /** Returns a hash of the tags, the staged copies and the known users that does not depend on row numbers. Reads all. */
+    /** Returns a hash of all tags, also the internal ones, that does not depend on row numbers. Reads all. */
     public long computeDigest() {
         UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
         long sum = 0;
         for (TagKey key : content.keys.toArray()) {
             RowSet rows = rowFilter.apply(content.readRows(key));
-            if (key.equals(TagKey.KNOWN_USERS) ? rows.countRows(0) > 0 : content.hasTag(key)) {
+            if (key.isAlwaysResident() ? rows.countRows(0) > 0 : content.hasTag(key)) {
                 long digest = 0;
                 for (IdSet part : rows) {
                     digest += content.dictionary.digestRows(part);

@@ -18,7 +18,7 @@ final class StagedTags {
     }
 
     void stageUpdates(UpdateBatch batch) {
-        UpdateBatch.Cursor update = content.dictionary.toRows(batch).openCursor();
+        UpdateBatch.Cursor update = content.toRows(batch).openCursor();
         while (update.next()) {
             writer.applyUpdate(TagKey.of(update.getTag()).toStagedKey(), update.getKind(), update::getIds);
         }
@@ -26,7 +26,7 @@ final class StagedTags {
 
     void stageAdditions(
             UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
-        for (UpdateBatch.Cursor update = content.dictionary.toRows(batch).openCursor(); update.next(); ) {
+        for (UpdateBatch.Cursor update = content.toRows(batch).openCursor(); update.next(); ) {
             RowSet rows = RowSet.of(update.getIds());
             for (String mask : listMasks.apply(update.getTag())) {
                 rows = rows.subtract(content.readRows(TagKey.of(mask).toStagedKey()));

@@ -30,6 +30,9 @@ public final class TagKey implements Comparable<TagKey> {
     /** All users that were added to a tag and not deleted since. */
     public static final TagKey KNOWN_USERS = of(new byte[] {(byte) 0xFF});
 
+    /** See {@link SuppressionList}. */
+    public static final TagKey SUPPRESSED_USERS = of(new byte[] {(byte) 0xFE});
+
     private final byte[] name;
     private final int hash;
 
@@ -70,6 +73,11 @@ public final class TagKey implements Comparable<TagKey> {
 
     public boolean isInternal() {
         return name.length > 0 && Byte.toUnsignedInt(name[0]) >= FIRST_INTERNAL_BYTE;
+    }
+
+    /** Returns whether every add reads this tag, so that it must never be cold. */
+    public boolean isAlwaysResident() {
+        return equals(KNOWN_USERS) || equals(SUPPRESSED_USERS);
     }
 
     int getIndex() {

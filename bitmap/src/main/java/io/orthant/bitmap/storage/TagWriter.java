@@ -80,7 +80,7 @@ final class TagWriter {
             case ADD, REMOVE -> editTag(key, rows, kind == UpdateBatch.Kind.ADD);
             case CLEAR -> replaceTag(key, RowSet.EMPTY);
             case DROP -> dropTag(key);
-            case DELETE_USERS, ADD_KNOWN_USERS -> {}
+            case DELETE_USERS, ADD_KNOWN_USERS, SUPPRESS_USERS, UNSUPPRESS_USERS -> {}
         }
     }
 

@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.Stores;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RowDictionaryTest {
+    private static final SuppressedRows NO_SUPPRESSED_ROWS = Stores.createEmptySuppressionList();
+
     enum IdKind {
         DENSE,
         SNOWFLAKE,
@@ -154,7 +157,7 @@ class RowDictionaryTest {
 
     private static IdSet mapIds(RowDictionary dictionary, Kind kind, IdSet ids) {
         UpdateBatch.Cursor update = dictionary
-                .toRows(new UpdateBatch.Builder().append(kind, "tag", ids).build())
+                .toRows(new UpdateBatch.Builder().append(kind, "tag", ids).build(), NO_SUPPRESSED_ROWS)
                 .openCursor();
         assertThat(update.next()).isTrue();
         return IdSets.collect(update.getIds());
@@ -228,7 +231,7 @@ class RowDictionaryTest {
             }
             UpdateBatch updates = batch.build();
             applyUpdates(updates, expectedIds, true);
-            applyUpdates(dictionary.toRows(updates), tagRows, false);
+            applyUpdates(dictionary.toRows(updates, NO_SUPPRESSED_ROWS), tagRows, false);
         }
 
         private static void applyUpdates(UpdateBatch batch, IdSet[] tags, boolean appliesDeletions) {

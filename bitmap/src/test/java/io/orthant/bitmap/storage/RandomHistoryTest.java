@@ -9,6 +9,7 @@ import io.orthant.bitmap.evaluation.Selection;
 import io.orthant.bitmap.evaluation.TagCounts;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
@@ -115,9 +116,11 @@ class RandomHistoryTest {
                 case 1 -> Kind.DROP;
                 case 2 -> Kind.DELETE_USERS;
                 case 3 -> Kind.ADD_KNOWN_USERS;
+                case 4, 5 -> Kind.SUPPRESS_USERS;
+                case 6 -> Kind.UNSUPPRESS_USERS;
                 default -> random.nextInt(3) == 0 ? Kind.REMOVE : Kind.ADD;
             };
-            String tag = kind == Kind.DELETE_USERS || kind == Kind.ADD_KNOWN_USERS ? UpdateBatch.NO_TAG : pick(TAGS);
+            String tag = kind.compareTo(Kind.DELETE_USERS) >= 0 ? UpdateBatch.NO_TAG : pick(TAGS);
             long[] ids = kind == Kind.CLEAR || kind == Kind.DROP ? new long[0] : generateIds(tag);
             batch.append(kind, tag, IdSet.of(ids));
             model.apply(kind, tag, ids);
@@ -220,6 +223,13 @@ class RandomHistoryTest {
             }
         }
         Stores.apply(rebuilt, Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, expected.knownUsers.toArray());
+        IdSet suppressedUsers = IdSet.of(expected.suppressedUsers.toArray());
+        assertThat(SuppressionList.streamUsers(version, IdInterval.ALL).reduce(IdSet.EMPTY, IdSets::unite))
+                .isEqualTo(suppressedUsers);
+        assertThat(SuppressionList.selectUsers(
+                        version, IdSets.unite(suppressedUsers, IdSet.of(expected.knownUsers.toArray()))))
+                .isEqualTo(suppressedUsers);
+        Stores.apply(rebuilt, Kind.SUPPRESS_USERS, UpdateBatch.NO_TAG, suppressedUsers.toArray());
         assertThat(version.computeDigest()).isEqualTo(rebuilt.getVersion().computeDigest());
         rebuilt.close();
     }

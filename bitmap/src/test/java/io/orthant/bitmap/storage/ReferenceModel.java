@@ -15,17 +15,19 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 final class ReferenceModel {
     final NavigableMap<String, Roaring64NavigableMap> tags = new TreeMap<>(TagNames.ORDER);
     Roaring64NavigableMap knownUsers = new Roaring64NavigableMap();
+    Roaring64NavigableMap suppressedUsers = new Roaring64NavigableMap();
 
     /** Bitmaps are never changed in place, so copies of the model share them. */
     ReferenceModel slice(IdInterval interval) {
         ReferenceModel copy = new ReferenceModel();
         tags.forEach((tag, members) -> copy.tags.put(tag, clip(members, interval)));
         copy.knownUsers = clip(knownUsers, interval);
+        copy.suppressedUsers = clip(suppressedUsers, interval);
         return copy;
     }
 
     void apply(UpdateBatch.Kind kind, String tag, long[] userIds) {
-        Roaring64NavigableMap ids = Roaring64NavigableMap.bitmapOf(userIds);
+        Roaring64NavigableMap ids = subtract(Roaring64NavigableMap.bitmapOf(userIds), suppressedUsers);
         switch (kind) {
             case ADD -> {
                 tags.put(tag, unite(getMembers(tag), ids));
@@ -39,6 +41,12 @@ final class ReferenceModel {
                 knownUsers = subtract(knownUsers, ids);
             }
             case ADD_KNOWN_USERS -> knownUsers = unite(knownUsers, ids);
+            case SUPPRESS_USERS -> {
+                apply(UpdateBatch.Kind.DELETE_USERS, tag, userIds);
+                suppressedUsers = unite(suppressedUsers, ids);
+            }
+            case UNSUPPRESS_USERS ->
+                suppressedUsers = subtract(suppressedUsers, Roaring64NavigableMap.bitmapOf(userIds));
         }
     }
 

@@ -6,6 +6,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.segment.ByteArrayFile;
 import io.orthant.bitmap.segment.CheckpointWriter;
 import io.orthant.bitmap.segment.PurgeState;
@@ -24,6 +25,12 @@ public final class Stores {
     public static void apply(RangeStore store, UpdateBatch.Kind kind, String tag, long... userIds) {
         store.apply(
                 new UpdateBatch.Builder().append(kind, tag, IdSet.of(userIds)).build());
+    }
+
+    public static SuppressionList createEmptySuppressionList() {
+        return new SuppressionList(RangeStore.create(new NativeHeap(0), IdInterval.ALL)
+                .getVersion()
+                .getContent());
     }
 
     /** Writes a file after the first {@code retainedCount} files of the store, and ends the checkpoint. */

@@ -1,104 +1,29 @@
 package io.orthant.cli.command;
 
-import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.StringId;
-import io.orthant.cli.importing.Source;
 import io.orthant.client.OrthantClient;
-import io.orthant.server.ingest.IdScheme;
-import io.orthant.server.ingest.InvalidImportException;
-import io.orthant.server.ingest.TableImportReader;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.zip.ZipException;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "delete-users", description = "Remove users from every tag and from ALL.")
 public final class DeleteUsersCommand implements Callable<Integer> {
-    /** A tenth of the limit of one request. */
-    private static final int IDS_PER_REQUEST = 100_000;
+    @Option(names = "--suppress", description = "Also ignore every later add of these users, until unsuppress-users.")
+    private boolean suppresses;
 
-    @Parameters(paramLabel = "ID")
-    private List<String> arguments = new ArrayList<>();
-
-    @Option(
-            names = "--file",
-            paramLabel = "FILE",
-            description = "A UTF-8 file with one ID per line, or a table with a user_id column.")
-    private @Nullable Path file;
+    @Mixin
+    private UserIdArguments userIds = new UserIdArguments();
 
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public Integer call() throws IOException {
-        if (arguments.isEmpty() && file == null) {
-            throw new IllegalArgumentException("pass user IDs or --file");
-        }
-        try (OrthantClient client = connection.connect()) {
-            // A deletion cannot be undone, so all input is validated before the first deletion.
-            IdScheme scheme = IdScheme.of(client.getIdType());
-            List<IdSet> parts = new ArrayList<>();
-            parts.add(parseArguments(scheme));
-            if (file != null) {
-                readUserIds(file, scheme, parts::add);
-            }
-            parts.forEach(part -> deleteUsers(client, scheme, part));
-            long idCount = parts.stream().mapToLong(IdSet::getCardinality).sum();
-            System.err.println("Deleted " + Terminal.formatNumber(idCount) + " user IDs");
-        }
+        long idCount =
+                userIds.sendUserIds(connection, suppresses ? OrthantClient::suppressUsers : OrthantClient::deleteUsers);
+        System.err.println(
+                (suppresses ? "Deleted and suppressed " : "Deleted ") + Terminal.formatNumber(idCount) + " user IDs");
         return 0;
-    }
-
-    private IdSet parseArguments(IdScheme scheme) {
-        return scheme.hasStrings()
-                ? IdSet.ofStrings(arguments.stream()
-                        .map(text -> StringId.parse(text, scheme.hash()))
-                        .toList())
-                : IdSet.of(arguments.stream()
-                        .mapToLong(DeleteUsersCommand::parseUserId)
-                        .toArray());
-    }
-
-    /** The API also takes integer IDs as text. */
-    private static void deleteUsers(OrthantClient client, IdScheme scheme, IdSet userIds) {
-        List<String> texts = scheme.hasStrings()
-                ? userIds.listStrings().stream().map(StringId::toString).toList()
-                : Arrays.stream(userIds.toArray()).mapToObj(Long::toString).toList();
-        for (int start = 0; start < texts.size(); start += IDS_PER_REQUEST) {
-            client.deleteUsers(texts.subList(start, Math.min(texts.size(), start + IDS_PER_REQUEST)));
-        }
-    }
-
-    private static void readUserIds(Path file, IdScheme scheme, Consumer<IdSet> userIds) throws IOException {
-        try (InputStream input = Source.openFile(file)) {
-            ImportCommand.printIgnoredColumns(TableImportReader.readUserIds(input, scheme, userIds));
-        } catch (InvalidImportException | ZipException | EOFException e) {
-            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
-        }
-    }
-
-    private static long parseUserId(String text) {
-        String problem = "argument " + TagNames.describe(text) + " is not a user ID from 0 to 2^63 - 1";
-        try {
-            long userId = Long.parseLong(text);
-            if (userId < 0) {
-                throw new IllegalArgumentException(problem);
-            }
-            return userId;
-        } catch (NumberFormatException e) {
-            throw new IllegalArgumentException(problem, e);
-        }
     }
 }

@@ -27,9 +27,12 @@ public record ContentCounts(long userCount, long pairCount, long tagDigest) {
                 cardinality += ids.getCardinality();
             }
             total = total.addCounts(
-                    update.getKind() == UpdateBatch.Kind.ADD_KNOWN_USERS
-                            ? new ContentCounts(cardinality, 0, 0)
-                            : ofTag(update.getTag(), cardinality));
+                    switch (update.getKind()) {
+                        case ADD_KNOWN_USERS -> new ContentCounts(cardinality, 0, 0);
+                        // No query reads the suppression list, so a restore could not compare its size.
+                        case SUPPRESS_USERS -> ZERO;
+                        default -> ofTag(update.getTag(), cardinality);
+                    });
         }
         return total;
     }

@@ -5,9 +5,11 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.Selection;
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
 import java.io.BufferedInputStream;
@@ -21,11 +23,12 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 
 /**
  * The file of one range in a backup: a magic that includes the format version, then length-prefixed {@link UpdateBatch}es
- * that rebuild the known users and every tag, then a length of 0. It holds logical content, not segment files, so it
+ * that rebuild the known users, every tag and the suppression list, then a length of 0. It holds logical content, not segment files, so it
  * restores into any range bounds and contains no deleted data.
  */
 public final class RangeFile {
@@ -133,6 +136,11 @@ public final class RangeFile {
             }
             fromTag = tags.size() > TAG_PAGE_SIZE ? tags.getLast() : null;
         } while (fromTag != null);
+        for (Iterator<IdSet> parts =
+                        SuppressionList.streamUsers(version, interval).iterator();
+                parts.hasNext(); ) {
+            appendUpdate(Kind.SUPPRESS_USERS, UpdateBatch.NO_TAG, parts.next());
+        }
         flushBatch();
         return counts;
     }
@@ -148,11 +156,15 @@ public final class RangeFile {
                             new IdInterval(fromId, interval.lastId()),
                             TARGET_BATCH_PAIRS,
                             TARGET_BATCH_BYTES);
-            updates.append(kind, tag, selection.ids());
-            if (updates.getByteCount() >= TARGET_BATCH_BYTES || updates.getPairCount() >= TARGET_BATCH_PAIRS) {
-                flushBatch();
-            }
+            appendUpdate(kind, tag, selection.ids());
             fromId = selection.nextId();
+        }
+    }
+
+    private void appendUpdate(Kind kind, String tag, IdSet userIds) throws IOException {
+        updates.append(kind, tag, userIds);
+        if (updates.getByteCount() >= TARGET_BATCH_BYTES || updates.getPairCount() >= TARGET_BATCH_PAIRS) {
+            flushBatch();
         }
     }
 

@@ -144,7 +144,7 @@ public final class RestoreProtocol {
         return applyStep(claim.epoch(), new RestoreStep.Close(source.getBackupHash()))
                 .thenAccept(nonEmptyRangeCount -> {
                     if (nonEmptyRangeCount > 0) {
-                        throw createNotEmptyError("data that clients wrote; nothing was restored");
+                        throw createNotEmptyError("data that clients wrote, or suppressed users; nothing was restored");
                     }
                 });
     }

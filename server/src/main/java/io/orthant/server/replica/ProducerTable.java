@@ -45,7 +45,10 @@ final class ProducerTable {
         }
         UpdateBatch.Cursor cursor = UpdateBatch.wrap(batch).openCursor();
         return !cursor.next()
-                || (cursor.getKind() != UpdateBatch.Kind.DROP && cursor.getKind() != UpdateBatch.Kind.DELETE_USERS);
+                || switch (cursor.getKind()) {
+                    case DROP, DELETE_USERS, SUPPRESS_USERS, UNSUPPRESS_USERS -> false;
+                    default -> true;
+                };
     }
 
     List<Producer> getProducers() {

@@ -8,6 +8,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.tags.TagOperationRegistry;
@@ -218,7 +219,10 @@ final class RangeState {
         return !stager.getVersions().staged().isEmpty()
                 || !registrar.getRegistry().openOperations().isEmpty()
                 || store.getVersion().hasTagWithPrefix("")
-                || countUsers(new Expression.All()) > 0;
+                || countUsers(new Expression.All()) > 0
+                || SuppressionList.streamUsers(store.getVersion(), IdInterval.ALL)
+                        .findAny()
+                        .isPresent();
     }
 
     private long countUsers(Expression expression) {

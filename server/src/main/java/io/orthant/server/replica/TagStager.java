@@ -4,8 +4,10 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -30,6 +32,7 @@ final class TagStager {
     /** Applies an ordinary update to both copies of a staged tag, so that it survives a commit as well as an abort. */
     void applyUpdates(UpdateBatch batch) {
         List<TagChange> staged = versions.staged();
+        IdSet unsuppressedUsers = staged.isEmpty() ? IdSet.EMPTY : findUnsuppressedUsers(batch);
         store.apply(
                 batch,
                 staged.isEmpty()
@@ -37,7 +40,7 @@ final class TagStager {
                         : staged.stream().map(TagChange::targets).toList());
         for (TagChange change : staged) {
             if (change.addsUsers()) {
-                maskRemovedUsers(change, batch);
+                maskRemovedUsers(change, batch, unsuppressedUsers);
             }
         }
     }
@@ -91,24 +94,36 @@ final class TagStager {
 
     /**
      * A replace is ordered at its {@code Stage} step, so members that arrive later must not undo a removal since then. Masks
-     * hold those users: one for each tag, and one without a tag for deleted users.
+     * hold those users: one for each tag, and one without a tag for deleted users. A suppressed user needs a mask only once the
+     * suppression ends.
      */
-    private void maskRemovedUsers(TagChange change, UpdateBatch batch) {
+    private void maskRemovedUsers(TagChange change, UpdateBatch batch, IdSet unsuppressedUsers) {
         UpdateBatch.Builder masks = new UpdateBatch.Builder();
+        if (!unsuppressedUsers.isEmpty()) {
+            masks.append(UpdateBatch.Kind.ADD, change.getMaskTag(UpdateBatch.NO_TAG), unsuppressedUsers);
+        }
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
             if (update.getKind() == UpdateBatch.Kind.DELETE_USERS
                     || (update.getKind() == UpdateBatch.Kind.REMOVE
                             && change.targets().contains(update.getTag()))) {
-                IdSet.Builder users = new IdSet.Builder();
-                for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                    users.addChunk(ids);
-                }
-                masks.append(UpdateBatch.Kind.ADD, change.getMaskTag(update.getTag()), users.build());
+                masks.append(UpdateBatch.Kind.ADD, change.getMaskTag(update.getTag()), IdSets.collect(update.getIds()));
             }
         }
         if (!masks.isEmpty()) {
             store.stageUpdates(masks.build());
         }
+    }
+
+    /** Returns the users whose suppression {@code batch} will end. No request both starts and ends one. */
+    private IdSet findUnsuppressedUsers(UpdateBatch batch) {
+        IdSet users = IdSet.EMPTY;
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (update.getKind() == UpdateBatch.Kind.UNSUPPRESS_USERS) {
+                users = IdSets.unite(
+                        users, SuppressionList.selectUsers(store.getVersion(), IdSets.collect(update.getIds())));
+            }
+        }
+        return users;
     }
 
     private void stageEmptyTags(TagSet targets) {

@@ -221,6 +221,20 @@ class ApiContractTest {
         writer.post("/v1/tags/save", "{'tag': 'saved', 'expression': 'caf\u00e9'}")
                 .expectJson("{'count': 3}");
         writer.post("/v1/users/delete", "{'user_ids': [202]}").expectJson("{}");
+        String addition = "{'updates': [{'op': 'add', 'tag': 'late', 'user_ids': [202, 203, 204]}]}";
+        writer.post("/v1/users/delete", "{'user_ids': [202, 203], 'suppress': true}")
+                .expectJson("{}");
+        writer.post("/v1/users/delete", "{'user_ids': [204], 'suppress': 1}")
+                .expectProblem(400, "invalid_request", "suppress");
+        writer.post("/v1/users/unsuppress", "{'user_ids': [202, -1]}")
+                .expectProblem(400, "invalid_request", "user_ids[1]");
+        writer.post("/v1/users/delete", "{'user_ids': [202]}").expectJson("{}");
+        writer.post("/v1/updates", addition).expectJson("{'update_count': 3}");
+        api.post("/v1/users", "{'expression': 'late'}").expectJson("{'user_ids': [204], 'next_id': null}");
+        writer.post("/v1/users/unsuppress", "{'user_ids': [203, 204]}").expectJson("{}");
+        writer.post("/v1/updates", addition).expectJson("{'update_count': 3}");
+        api.post("/v1/users", "{'expression': 'late'}").expectJson("{'user_ids': [203, 204], 'next_id': null}");
+        writer.post("/v1/tags/drop", "{'tag': 'late'}").expectJson("{'dropped_count': 1}");
         writer.post("/v1/tags/drop", "{'tag': 'caf\u00e9'}").expectJson("{'dropped_count': 1}");
         for (int day = 1; day <= 4; day++) {
             writer.post("/v1/tags/save", "{'tag': 'old:" + day + "', 'expression': 'NOT ALL'}")

@@ -162,6 +162,13 @@ class StringIdsTest {
         }
         client.update(List.of(Update.add("returned", UUIDS.subList(50, 60))));
         addToModel("returned", UUIDS.subList(50, 60));
+
+        shell.runOrthant("delete-users", "--suppress", UUIDS.get(60), UUIDS.get(200), "never-known", "unsuppressed");
+        model.values().forEach(members -> members.remove(UUIDS.get(200)));
+        shell.runOrthant("unsuppress-users", "unsuppressed");
+        client.update(
+                List.of(Update.add("returned", List.of(UUIDS.get(60), UUIDS.get(200), "never-known", "unsuppressed"))));
+        addToModel("returned", List.of("unsuppressed"));
     }
 
     private static void checkRefusals(OrthantClient client) {

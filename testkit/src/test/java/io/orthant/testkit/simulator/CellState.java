@@ -2,11 +2,12 @@ package io.orthant.testkit.simulator;
 
 import java.util.Locale;
 
-/** The content of one cell: a byte of users for each of its producer's tags, and one for the known users. */
+/** The content of one cell: a byte of users for each of its producer's tags, one for the known users, and one for the suppressed users. */
 record CellState(long bits) {
     static final CellState EMPTY = new CellState(0);
 
     private static final int KNOWN_USERS = Users.TAGS_PER_PRODUCER;
+    private static final int SUPPRESSED_USERS = KNOWN_USERS + 1;
 
     /** Set while the state includes the unacknowledged update of the shared tags, so that it applies only once. */
     private static final long PENDING_UPDATE_BIT = 1L << 62;
@@ -32,7 +33,8 @@ record CellState(long bits) {
     }
 
     CellState addUsers(int tag, int users) {
-        return withMembers(tag, getMembers(tag) | users).withMembers(KNOWN_USERS, getKnownUsers() | users);
+        int addedUsers = users & ~getMembers(SUPPRESSED_USERS);
+        return withMembers(tag, getMembers(tag) | addedUsers).withMembers(KNOWN_USERS, getKnownUsers() | addedUsers);
     }
 
     CellState removeUsers(int tag, int users) {
@@ -47,8 +49,16 @@ record CellState(long bits) {
         return new CellState(bits & ~(users * 0x0101010101L));
     }
 
+    CellState suppressUsers(int users) {
+        return deleteUsers(users).withMembers(SUPPRESSED_USERS, getMembers(SUPPRESSED_USERS) | users);
+    }
+
+    CellState unsuppressUsers(int users) {
+        return removeUsers(SUPPRESSED_USERS, users);
+    }
+
     @Override
     public String toString() {
-        return String.format(Locale.ROOT, "%010x", bits);
+        return String.format(Locale.ROOT, "%012x", bits);
     }
 }

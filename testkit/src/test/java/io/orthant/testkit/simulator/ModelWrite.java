@@ -39,7 +39,7 @@ record ModelWrite(
         int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
         return switch (random.nextInt(20)) {
             case 0 -> tag == 0 ? createPrefixDrop(producer) : createDrop(producer, tag);
-            case 1 -> drawDeletion(random, producer);
+            case 1, 5 -> drawDeletion(random, producer);
             case 2, 3, 4 -> drawSave(random, producer, tag);
             default -> drawUpdate(random, producer, maxFillerCount);
         };
@@ -152,12 +152,25 @@ record ModelWrite(
                 new TagChange(tag, source.listReadTags(producer), false));
     }
 
+    /** Draws a deletion, a suppression or the end of one. The last takes more users, so that most stay addable. */
     static ModelWrite drawDeletion(RandomGenerator random, int producer) {
-        long users = random.longs(2).reduce(-1L, (first, second) -> first & second) | 1;
+        Kind kind = List.of(Kind.DELETE_USERS, Kind.SUPPRESS_USERS, Kind.UNSUPPRESS_USERS)
+                .get(random.nextInt(3));
+        long sparseUsers = random.longs(2).reduce(-1L, (first, second) -> first & second) | 1;
+        long users = kind == Kind.UNSUPPRESS_USERS ? ~sparseUsers | 1 : sparseUsers;
+        IdSet userIds = IdSet.of(Users.toUserIds(producer, users));
         return new ModelWrite(
-                "delete " + Long.toHexString(users),
-                (core, options) -> core.getWrites().deleteUsers(IdSet.of(Users.toUserIds(producer, users)), options),
-                (chunk, state) -> state.deleteUsers(getUsers(users, chunk)),
+                kind + " " + Long.toHexString(users),
+                (core, options) -> switch (kind) {
+                    case SUPPRESS_USERS -> core.getWrites().suppressUsers(userIds, options);
+                    case UNSUPPRESS_USERS -> core.getWrites().unsuppressUsers(userIds, options);
+                    default -> core.getWrites().deleteUsers(userIds, options);
+                },
+                (chunk, state) -> switch (kind) {
+                    case SUPPRESS_USERS -> state.suppressUsers(getUsers(users, chunk));
+                    case UNSUPPRESS_USERS -> state.unsuppressUsers(getUsers(users, chunk));
+                    default -> state.deleteUsers(getUsers(users, chunk));
+                },
                 null,
                 null);
     }

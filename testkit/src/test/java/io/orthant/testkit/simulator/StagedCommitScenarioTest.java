@@ -132,6 +132,21 @@ class StagedCommitScenarioTest {
     }
 
     @Test
+    void replaceOmitsUsersWhoWereSuppressedAtAnyTimeSinceItsStart() {
+        long firstId = 1L << 40;
+        updateTag(Kind.SUPPRESS_USERS, UpdateBatch.NO_TAG, firstId, firstId + 1);
+        TagReplacement replacement = beginReplacement(TagSet.ofName("target"));
+        awaitResult(replacement.addMembers(createBatch(Kind.ADD, "target", firstId, firstId + 2)));
+        updateTag(Kind.SUPPRESS_USERS, UpdateBatch.NO_TAG, firstId + 2, firstId + 3);
+        updateTag(Kind.UNSUPPRESS_USERS, UpdateBatch.NO_TAG, firstId + 1, firstId + 3, firstId + 4);
+        awaitResult(replacement.addMembers(createBatch(Kind.ADD, "target", firstId + 1, firstId + 3, firstId + 4)));
+        awaitResult(replacement.commit());
+
+        updateTag(Kind.ADD, "expected", firstId + 4);
+        assertThat(countUsers("target XOR expected")).isZero();
+    }
+
+    @Test
     void hedgedAndRepeatedSaveTakesEffectOnce() {
         WriteOptions request = new WriteOptions("producer", 2, OPTIONS.timeout());
         delayOppositeRanges();

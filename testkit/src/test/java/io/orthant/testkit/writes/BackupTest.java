@@ -24,6 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
+    private static final long[] SUPPRESSED_IDS = LongStream.concat(
+                    LongStream.range(890_000, 899_999), LongStream.of(1L << 50))
+            .toArray();
+
     private static final List<String> EXPRESSIONS =
             List.of("ALL", "NOT dense", "dense XOR sparse", "ANY(tag-*) AND dense", "empty", "\"naïve tag\"");
 
@@ -60,6 +64,9 @@ class BackupTest {
                 OrthantClient client = target.createClientBuilder().build()) {
             assertThatThrownBy(() -> post(client, "restore", "absent")).hasMessageContaining("does not exist");
             checkDamageIsRefused(client);
+            client.suppressUsers(7);
+            assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("suppressed users");
+            client.unsuppressUsers(7);
             assertThat(client.count("ALL")).isZero();
 
             // The members list still shows this node as running, so it is given a file.
@@ -73,6 +80,8 @@ class BackupTest {
             assertThat(countAll(client)).isEqualTo(expectedCounts);
             assertThat(client.listTags("tag-", null, 10_000).tags()).isEqualTo(expectedTags);
             assertThat(client.count("live")).isBetween(1L, liveCount);
+            client.update(List.of(Update.add("reloaded", SUPPRESSED_IDS), Update.add("reloaded", 899_999)));
+            assertThat(client.count("reloaded")).isOne();
             assertThatThrownBy(() -> client.count("dropped")).hasMessageContaining("unknown_tag");
             assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("needs an empty cluster");
         }
@@ -146,6 +155,7 @@ class BackupTest {
         client.update(updates);
         client.dropTag("dropped");
         client.deleteUsers(899_999);
+        client.suppressUsers(SUPPRESSED_IDS);
     }
 
     private LocalCluster startCluster(String name, int nodeCount) throws IOException {

@@ -84,11 +84,16 @@ public final class WriteCoordinator {
     }
 
     public CompletableFuture<Void> deleteUsers(IdSet userIds, WriteOptions options) {
-        return update(
-                new UpdateBatch.Builder()
-                        .append(Kind.DELETE_USERS, UpdateBatch.NO_TAG, userIds)
-                        .build(),
-                options);
+        return updateUsers(Kind.DELETE_USERS, userIds, options);
+    }
+
+    /** Deletes the users, and makes their ranges ignore every later addition of them. */
+    public CompletableFuture<Void> suppressUsers(IdSet userIds, WriteOptions options) {
+        return updateUsers(Kind.SUPPRESS_USERS, userIds, options);
+    }
+
+    public CompletableFuture<Void> unsuppressUsers(IdSet userIds, WriteOptions options) {
+        return updateUsers(Kind.UNSUPPRESS_USERS, userIds, options);
     }
 
     /** Applies {@code step} to every range that it concerns, and returns the sum of their replies. */
@@ -109,6 +114,14 @@ public final class WriteCoordinator {
         return CompletableFuture.supplyAsync(
                 () -> view.isReady() ? WriteDispatcher.getFirstIds(view.getRoutes(IdInterval.ALL)) : new long[] {0},
                 environment.loop());
+    }
+
+    private CompletableFuture<Void> updateUsers(Kind kind, IdSet userIds, WriteOptions options) {
+        return update(
+                new UpdateBatch.Builder()
+                        .append(kind, UpdateBatch.NO_TAG, userIds)
+                        .build(),
+                options);
     }
 
     private CompletableFuture<Long> submit(Operation operation, WriteOptions options) {

@@ -57,7 +57,15 @@ public final class WriteEndpoints {
     public List<Endpoint> listEndpoints() {
         return List.of(
                 createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, updatesField),
-                createWrite("/users/delete", Input.BULK_JSON, Execution.AUDITED, this::deleteUsers, userIdsField),
+                createWrite(
+                        "/users/delete",
+                        Input.BULK_JSON,
+                        Execution.AUDITED,
+                        this::deleteUsers,
+                        userIdsField,
+                        Fields.SUPPRESS),
+                createWrite(
+                        "/users/unsuppress", Input.BULK_JSON, Execution.AUDITED, this::unsuppressUsers, userIdsField),
                 createWrite(
                         "/tags/drop",
                         Input.JSON,
@@ -118,7 +126,14 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {
-        return writes.deleteUsers(request.getParameters().require(userIdsField), getWriteOptions(request));
+        IdSet userIds = request.getParameters().require(userIdsField);
+        return request.getParameters().getOrDefault(Fields.SUPPRESS, false)
+                ? writes.suppressUsers(userIds, getWriteOptions(request))
+                : writes.deleteUsers(userIds, getWriteOptions(request));
+    }
+
+    private CompletableFuture<?> unsuppressUsers(Request request) {
+        return writes.unsuppressUsers(request.getParameters().require(userIdsField), getWriteOptions(request));
     }
 
     private CompletableFuture<?> dropTags(Request request) {

@@ -1,0 +1,96 @@
+package io.orthant.cli.command;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
+import io.orthant.cli.importing.Source;
+import io.orthant.client.OrthantClient;
+import io.orthant.server.ingest.IdScheme;
+import io.orthant.server.ingest.InvalidImportException;
+import io.orthant.server.ingest.TableImportReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The user IDs of a command, from its arguments and a file. */
+final class UserIdArguments {
+    /** A tenth of the limit of one request. */
+    private static final int IDS_PER_REQUEST = 100_000;
+
+    @Parameters(paramLabel = "ID")
+    private List<String> arguments = new ArrayList<>();
+
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "A UTF-8 file with one ID per line, or a table with a user_id column.")
+    private @Nullable Path file;
+
+    /** Passes the IDs to {@code sender} in parts, and returns their number. All input is validated before the first part. */
+    long sendUserIds(ConnectionOptions connection, BiConsumer<OrthantClient, List<String>> sender) throws IOException {
+        if (arguments.isEmpty() && file == null) {
+            throw new IllegalArgumentException("pass user IDs or --file");
+        }
+        try (OrthantClient client = connection.connect()) {
+            IdScheme scheme = IdScheme.of(client.getIdType());
+            List<IdSet> parts = new ArrayList<>();
+            parts.add(parseArguments(scheme));
+            if (file != null) {
+                readUserIds(file, scheme, parts::add);
+            }
+            parts.forEach(part -> sendPart(scheme, part, texts -> sender.accept(client, texts)));
+            return parts.stream().mapToLong(IdSet::getCardinality).sum();
+        }
+    }
+
+    private IdSet parseArguments(IdScheme scheme) {
+        return scheme.hasStrings()
+                ? IdSet.ofStrings(arguments.stream()
+                        .map(text -> StringId.parse(text, scheme.hash()))
+                        .toList())
+                : IdSet.of(arguments.stream()
+                        .mapToLong(UserIdArguments::parseUserId)
+                        .toArray());
+    }
+
+    /** The API also takes integer IDs as text. */
+    private static void sendPart(IdScheme scheme, IdSet userIds, Consumer<List<String>> sender) {
+        List<String> texts = scheme.hasStrings()
+                ? userIds.listStrings().stream().map(StringId::toString).toList()
+                : Arrays.stream(userIds.toArray()).mapToObj(Long::toString).toList();
+        for (int start = 0; start < texts.size(); start += IDS_PER_REQUEST) {
+            sender.accept(texts.subList(start, Math.min(texts.size(), start + IDS_PER_REQUEST)));
+        }
+    }
+
+    private static void readUserIds(Path file, IdScheme scheme, Consumer<IdSet> userIds) throws IOException {
+        try (InputStream input = Source.openFile(file)) {
+            ImportCommand.printIgnoredColumns(TableImportReader.readUserIds(input, scheme, userIds));
+        } catch (InvalidImportException | ZipException | EOFException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static long parseUserId(String text) {
+        String problem = "argument " + TagNames.describe(text) + " is not a user ID from 0 to 2^63 - 1";
+        try {
+            long userId = Long.parseLong(text);
+            if (userId < 0) {
+                throw new IllegalArgumentException(problem);
+            }
+            return userId;
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(problem, e);
+        }
+    }
+}
