@@ -96,7 +96,8 @@ public final class ImportCommand implements Callable<Integer> {
                         TimeUnit.MILLISECONDS);
                 bulkImport.importPaths(paths);
             } catch (RuntimeException e) {
-                if (bulkImport.getProgress().finishedSourceCount() > 0) {
+                if (bulkImport.getProgress().finishedSourceCount() > 0
+                        || bulkImport.getProgress().pairCount() > 0) {
                     System.err.println(lineStart + "Stopped at " + describe(bulkImport.getProgress())
                             + ". Repeating the import is safe.");
                 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -63,7 +64,15 @@ public final class BulkImport {
     private final AtomicLong pairCount = new AtomicLong();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private final Set<String> ignoredColumns = new CopyOnWriteArraySet<>();
+
+    /** The slices of one file share its opener. */
+    private final Map<Source.Opener, Integer> pendingSliceCounts = new ConcurrentHashMap<>();
+
     private volatile List<Source> sources = List.of();
+
+    /** The sources, or their slices. */
+    private volatile List<Source> uploads = List.of();
+
     private volatile long totalBytes;
 
     /** Whether each source is durable before the next one starts. */
@@ -90,8 +99,13 @@ public final class BulkImport {
                 return;
             }
             validate(sources);
-            isOrdered = sources.size() == 1 || !sources.parallelStream().allMatch(settings::isAddOnly);
-            int workerCount = isOrdered ? 1 : Math.min(settings.parallelism(), sources.size());
+            List<Source> slices = splitSources();
+            isOrdered = slices.size() == 1 || !sources.parallelStream().allMatch(settings::isAddOnly);
+            uploads = isOrdered ? sources : slices;
+            uploads.stream()
+                    .filter(upload -> upload.slice() != null)
+                    .forEach(slice -> pendingSliceCounts.merge(slice.opener(), 1, Integer::sum));
+            int workerCount = isOrdered ? 1 : Math.min(settings.parallelism(), uploads.size());
             Callable<Boolean> worker = this::uploadSources;
             for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(workerCount, worker))) {
                 result.get();
@@ -111,6 +125,16 @@ public final class BulkImport {
         return List.copyOf(ignoredColumns);
     }
 
+    /** Splits large Parquet files if there are fewer files than parallel requests. */
+    private List<Source> splitSources() {
+        int maxSliceCount = settings.replaces() ? 1 : Math.ceilDiv(settings.parallelism(), sources.size());
+        return maxSliceCount == 1
+                ? sources
+                : sources.stream()
+                        .flatMap(source -> source.splitRows(maxSliceCount).stream())
+                        .toList();
+    }
+
     private boolean isOneInput(List<Path> paths) {
         boolean isDirectory = paths.size() == 1 && Files.isDirectory(paths.getFirst());
         boolean hasCommonTags = settings.columns().hasTagColumns() || (isDirectory && settings.tag() != null);
@@ -123,24 +147,25 @@ public final class BulkImport {
     private long uploadParts() throws IOException {
         readBytes.set(0);
         try (InputStream body = new PartsInputStream(sources, settings, readBytes::addAndGet)) {
-            return uploadBody(
+            long uploadedPairCount = uploadBody(
                     new ImportParameters(
                             ImportFormat.PARTS,
                             settings.tag(),
                             settings.replaces(),
                             settings.allowsEmpty(),
                             settings.columns()),
-                    body,
-                    sources.size());
+                    body);
+            finishedSourceCount.set(sources.size());
+            return uploadedPairCount;
         }
     }
 
     /** Returns the pairs that became durable. Errors name the command's options instead of the request's parameters. */
-    private long uploadBody(ImportParameters parameters, InputStream body, int sourceCount) throws IOException {
+    private long uploadBody(ImportParameters parameters, InputStream body) throws IOException {
         try {
             ImportResponse response = client.importData(parameters, body);
             ignoredColumns.addAll(response.ignoredColumns());
-            finishedSourceCount.addAndGet(sourceCount);
+
             return response.updateCount();
         } catch (OrthantException e) {
             String detail = e.getDetail().replace("allow_empty=true", "--allow-empty");
@@ -174,9 +199,9 @@ public final class BulkImport {
         try {
             Bundle bundle = new Bundle();
             for (int index = nextSourceIndex.getAndIncrement();
-                    index < sources.size() && !hasFailed.get();
+                    index < uploads.size() && !hasFailed.get();
                     index = nextSourceIndex.getAndIncrement()) {
-                Source source = sources.get(index);
+                Source source = uploads.get(index);
                 Bundle target = bundle;
                 sendWithRetries(source.location(), source.isRepeatable(), () -> uploadSource(source, target));
                 if (bundle.bytes.size() >= BUNDLE_BYTES) {
@@ -218,7 +243,11 @@ public final class BulkImport {
                 }
                 content.reset();
             }
-            return uploadBody(parameters, content, 1);
+            long uploadedPairCount = uploadBody(parameters, content);
+            if (source.slice() == null || pendingSliceCounts.merge(source.opener(), -1, Integer::sum) == 0) {
+                finishedSourceCount.incrementAndGet();
+            }
+            return uploadedPairCount;
         } catch (OrthantException e) {
             readBytes.addAndGet(-sourceBytes.get());
             throw e;

@@ -1,10 +1,8 @@
 package io.orthant.cli.importing;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategy;
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -12,12 +10,10 @@ import dev.hardwood.schema.SchemaNode;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.ColumnSelection;
-import io.orthant.server.ingest.TableImportReader;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -25,33 +21,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file as CSV, so that both formats have the same rules for columns, IDs and tags. */
 final class ParquetInputStream extends GeneratedInputStream {
-    private static final int ROWS_PER_PIECE = 4096;
+    private static final int PIECE_BYTES = 60 << 10;
 
-    private final CsvWriter csv = CsvWriter.builder()
-            .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(new QuoteStrategy() {
-                @Override
-                public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-                    return lineNumber == 1 || TableImportReader.needsQuotes(value);
-                }
-            })
-            .build(output);
+    /** The daemon threads that decode the pages of all files. Four outpace the threads that format rows. */
+    private static final HardwoodContext DECODERS = HardwoodContext.create(4);
+
+    private final CsvBuffer csv = new CsvBuffer();
     private final String location;
     private final ParquetFileReader file;
     private final RowReader rows;
-    private final boolean[] isUnsigned;
+    private final ParquetColumn[] readColumns;
     private final LongConsumer progress;
     private final double bytesPerRow;
 
-    /** @param progress receives the share of the file's bytes that further rows stand for */
-    ParquetInputStream(Path path, String location, TableColumns columns, LongConsumer progress) throws IOException {
+    /**
+     * @param slice null reads all rows
+     * @param progress receives the share of the file's bytes that further rows stand for
+     */
+    ParquetInputStream(
+            Path path, @Nullable RowSlice slice, String location, TableColumns columns, LongConsumer progress)
+            throws IOException {
         this.location = location;
         this.progress = progress;
-        try {
-            file = ParquetFileReader.open(InputFile.of(path));
-        } catch (IOException | RuntimeException e) {
-            throw createReadError(location, e);
-        }
+        file = openFile(path, location);
         try {
             List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
             List<SchemaNode> readFields =
@@ -61,21 +53,19 @@ final class ParquetInputStream extends GeneratedInputStream {
                         + fields.stream().map(SchemaNode::name).toList());
             }
             // The header also names the other columns, so that the response reports them as ignored.
-            csv.writeRecord(Stream.concat(readFields.stream(), fields.stream())
+            Stream.concat(readFields.stream(), fields.stream())
                     .distinct()
-                    .map(SchemaNode::name)
-                    .toList());
-            isUnsigned = new boolean[readFields.size()];
-            for (int index = 0; index < isUnsigned.length; index++) {
-                isUnsigned[index] = readFields.get(index) instanceof SchemaNode.PrimitiveNode field
-                        && field.logicalType() instanceof LogicalType.IntType type
-                        && !type.isSigned();
-            }
+                    .forEach(field -> csv.appendColumnName(field.name()));
+            csv.endRow();
+            readColumns = new ParquetColumn[readFields.size()];
+            Arrays.setAll(
+                    readColumns, index -> ParquetColumn.of(index, (SchemaNode.PrimitiveNode) readFields.get(index)));
             bytesPerRow = (double) Files.size(path)
                     / Math.max(1, file.getFileMetaData().numRows());
-            rows = file.buildRowReader()
+            ParquetFileReader.RowReaderBuilder builder = file.buildRowReader()
                     .projection(ColumnProjection.columns(
-                            readFields.stream().map(SchemaNode::name).toArray(String[]::new)))
+                            readFields.stream().map(SchemaNode::name).toArray(String[]::new)));
+            rows = (slice == null ? builder : builder.skip(slice.startRow()).head(slice.endRow() - slice.startRow()))
                     .build();
         } catch (IOException | RuntimeException e) {
             file.close();
@@ -83,30 +73,47 @@ final class ParquetInputStream extends GeneratedInputStream {
         }
     }
 
+    /** Returns the number of rows in each row group. */
+    static List<Long> readGroupRowCounts(Path path, String location) throws IOException {
+        try (ParquetFileReader file = openFile(path, location)) {
+            return file.getFileMetaData().rowGroups().stream()
+                    .map(RowGroup::numRows)
+                    .toList();
+        }
+    }
+
     @Override
     boolean writeNext() throws IOException {
-        @Nullable String[] values = new String[isUnsigned.length];
         int rowCount = 0;
         try {
-            for (; rowCount < ROWS_PER_PIECE && rows.hasNext(); rowCount++) {
+            for (; csv.getLength() < PIECE_BYTES && rows.hasNext(); rowCount++) {
                 rows.next();
-                for (int index = 0; index < values.length; index++) {
-                    values[index] = formatValue(rows.getValue(index), isUnsigned[index]);
+                for (ParquetColumn column : readColumns) {
+                    column.appendValue(rows, csv);
                 }
-                csv.writeRecord(values);
+                csv.endRow();
             }
         } catch (IOException | RuntimeException e) {
             throw createReadError(location, e);
         }
-        csv.flush();
+        boolean hasMore = csv.getLength() >= PIECE_BYTES;
+        csv.drainTo(output);
         progress.accept(Math.round(rowCount * bytesPerRow));
-        return rowCount == ROWS_PER_PIECE;
+        return hasMore;
     }
 
     @Override
     public void close() throws IOException {
         rows.close();
         file.close();
+    }
+
+    private static ParquetFileReader openFile(Path path, String location) throws IOException {
+        try {
+            return ParquetFileReader.open(InputFile.of(path), DECODERS);
+        } catch (IOException | RuntimeException e) {
+            throw createReadError(location, e);
+        }
     }
 
     private static boolean isRead(SchemaNode field, TableColumns columns) {
@@ -117,31 +124,6 @@ final class ParquetInputStream extends GeneratedInputStream {
                     "column " + TagNames.describe(field.name()) + " is a list, map or struct; write one value per row");
         }
         return isSelected || (isScalar && ColumnSelection.canMarkRemoval(columns, field.name()));
-    }
-
-    private static @Nullable String formatValue(@Nullable Object value, boolean isUnsigned) {
-        return switch (value) {
-            case null -> null;
-            case String text -> text;
-            case Long number -> isUnsigned ? Long.toUnsignedString(number) : number.toString();
-            case Integer number -> isUnsigned ? Integer.toUnsignedString(number) : number.toString();
-            case Double number -> formatFloatingPoint(number, 0x1p53);
-            case Float number -> formatFloatingPoint(number, 0x1p24);
-            case BigDecimal number -> number.toPlainString();
-            case byte[] bytes -> new String(bytes, StandardCharsets.UTF_8);
-            default -> value.toString();
-        };
-    }
-
-    /**
-     * pandas stores integers with missing values as floating-point numbers. From {@code exactLimit} on they may be rounded, and
-     * keep the scientific notation that is refused for an ID.
-     */
-    private static @Nullable String formatFloatingPoint(Number number, double exactLimit) {
-        if (Math.abs(number.doubleValue()) < exactLimit) {
-            return new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
-        }
-        return Double.isNaN(number.doubleValue()) ? null : number.toString().replace("E", "E+");
     }
 
     private static IOException createReadError(String location, Exception cause) {

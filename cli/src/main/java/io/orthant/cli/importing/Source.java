@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param byteCount the bytes that {@code opener} delivers; 0 for a pipe
  * @param isRepeatable false for a pipe, which can be read only once
  * @param file null unless the input is a regular file
+ * @param slice null unless the input is a part of a Parquet file
  */
 public record Source(
         String location,
@@ -30,6 +32,7 @@ public record Source(
         boolean isZipEntry,
         boolean isRepeatable,
         @Nullable Path file,
+        @Nullable RowSlice slice,
         Opener opener) {
     /** A frame, or the skippable frame that pzstd writes first. */
     private static final List<String> ZSTD_PREFIXES = List.of("28b52ffd", "502a4d18");
@@ -48,7 +51,31 @@ public record Source(
     }
 
     static Source ofPipe(Path path) {
-        return new Source(path.toString(), "", 0, false, false, null, () -> Files.newInputStream(path));
+        return new Source(path.toString(), "", 0, false, false, null, null, () -> Files.newInputStream(path));
+    }
+
+    /** Returns at most {@code maxCount} sources with the same rows. Only a large Parquet file has more than one. */
+    List<Source> splitRows(int maxCount) {
+        if (file == null) {
+            return List.of(this);
+        }
+        List<RowSlice> slices;
+        try (InputStream stored = new BufferedInputStream(opener.open())) {
+            slices = peekHex(stored).equals(PARQUET_PREFIX)
+                    ? RowSlice.splitRowGroups(ParquetInputStream.readGroupRowCounts(file, location), maxCount)
+                    : List.of();
+        } catch (IOException _) {
+            return List.of(this); // The upload reports the error.
+        }
+        return slices.size() < 2
+                ? List.of(this)
+                : slices.stream().map(this::selectRows).toList();
+    }
+
+    private Source selectRows(RowSlice rows) {
+        String rowsLocation =
+                String.format(Locale.ROOT, "%s, rows %,d to %,d", location, rows.startRow() + 1, rows.endRow());
+        return new Source(rowsLocation, fileName, byteCount, isZipEntry, isRepeatable, file, rows, opener);
     }
 
     /** Opens the content, decompressed and with Parquet converted to CSV, and reports the stored bytes as they are read. */
@@ -84,7 +111,7 @@ public record Source(
     private InputStream decodeContent(InputStream stored, TableColumns columns, LongConsumer progress)
             throws IOException {
         if (file != null && peekHex(stored).equals(PARQUET_PREFIX)) {
-            return new ParquetInputStream(file, location, columns, progress);
+            return new ParquetInputStream(file, slice, location, columns, progress);
         }
         InputStream content = ZSTD_PREFIXES.stream().anyMatch(peekHex(stored)::startsWith)
                 ? new BufferedInputStream(new ZstdInputStream(stored))
@@ -97,7 +124,7 @@ public record Source(
         try (content;
                 OutputStream output = Files.newOutputStream(copy)) {
             content.transferTo(output);
-            return new ParquetInputStream(copy, location, columns, _ -> {});
+            return new ParquetInputStream(copy, null, location, columns, _ -> {});
         } finally {
             Files.delete(copy);
         }

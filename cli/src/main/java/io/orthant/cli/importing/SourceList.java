@@ -37,7 +37,7 @@ final class SourceList implements Closeable {
 
     void add(Path path) throws IOException {
         if (path.toString().equals("-")) {
-            sources.add(new Source("standard input", "", 0, false, false, null, () -> System.in));
+            sources.add(new Source("standard input", "", 0, false, false, null, null, () -> System.in));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 for (Path file : files.filter(entry -> !Files.isDirectory(entry))
@@ -63,6 +63,7 @@ final class SourceList implements Closeable {
                     false,
                     true,
                     path,
+                    null,
                     () -> Files.newInputStream(path)));
         }
     }
@@ -90,7 +91,7 @@ final class SourceList implements Closeable {
             if (!entry.isDirectory() && isDataFile(entry.getName(), entry.getSize(), location)) {
                 String fileName = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
                 sources.add(new Source(
-                        location, fileName, entry.getSize(), true, true, null, () -> openEntry(archive, entry)));
+                        location, fileName, entry.getSize(), true, true, null, null, () -> openEntry(archive, entry)));
             }
         }
     }

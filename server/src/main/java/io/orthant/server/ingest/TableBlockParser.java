@@ -304,8 +304,12 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     static boolean isNullMarker(CharSequence value) {
         // The first character spares most values the pattern.
         return !value.isEmpty()
-                && "\\Nn<#".indexOf(value.charAt(0)) >= 0
+                && canStartNullMarker(value.charAt(0))
                 && NULL_MARKER.matcher(value).matches();
+    }
+
+    static boolean canStartNullMarker(char character) {
+        return character == '\\' || character == 'N' || character == 'n' || character == '<' || character == '#';
     }
 
     private void readTag(char[] buffer, int start, int end, boolean isQuoted) {

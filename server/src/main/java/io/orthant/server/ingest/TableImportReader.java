@@ -236,8 +236,18 @@ public final class TableImportReader {
         return !layouts.isEmpty() && layouts.stream().allMatch(layout -> layout.opColumn() == TableLayout.ABSENT);
     }
 
-    /** Returns whether a field needs quotes in order not to stand for a missing value or an integer. */
-    public static boolean needsQuotes(String value) {
+    /** Returns whether a field of a comma-separated row needs quotes, also in order not to stand for a missing value or an integer. */
+    public static boolean needsQuotes(byte[] utf8) {
+        for (byte character : utf8) {
+            if (character == ',' || character == '"' || character == '\n' || character == '\r') {
+                return true;
+            }
+        }
+        // One character spares most values the decoding.
+        if (utf8.length < 2 || (utf8[utf8.length - 2] != '.' && !TableBlockParser.canStartNullMarker((char) utf8[0]))) {
+            return false;
+        }
+        String value = new String(utf8, UTF_8);
         return TableBlockParser.isNullMarker(value) || TableBlockParser.isExactDecimal(value);
     }
 

@@ -1,0 +1,77 @@
+package io.orthant.cli.importing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.SchemaNode;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the values of a scalar Parquet column. Integers and text, the usual IDs and tags, skip boxing and decoding. */
+record ParquetColumn(int index, Kind kind, boolean isUnsigned) {
+    enum Kind {
+        INT32,
+        INT64,
+        TEXT,
+        OTHER
+    }
+
+    static ParquetColumn of(int index, SchemaNode.PrimitiveNode field) {
+        LogicalType type = field.logicalType();
+        boolean isInteger = type == null || type instanceof LogicalType.IntType;
+        boolean isText = type == null || type instanceof LogicalType.StringType;
+        Kind kind = Kind.OTHER;
+        if (isInteger && field.type() == PhysicalType.INT32) {
+            kind = Kind.INT32;
+        } else if (isInteger && field.type() == PhysicalType.INT64) {
+            kind = Kind.INT64;
+        } else if (isText && field.type() == PhysicalType.BYTE_ARRAY) {
+            kind = Kind.TEXT;
+        }
+        return new ParquetColumn(index, kind, type instanceof LogicalType.IntType integer && !integer.isSigned());
+    }
+
+    void appendValue(RowReader row, CsvBuffer csv) {
+        if (row.isNull(index)) {
+            csv.appendEmpty();
+            return;
+        }
+        switch (kind) {
+            case INT32 ->
+                csv.appendInteger(isUnsigned ? Integer.toUnsignedLong(row.getInt(index)) : row.getInt(index), false);
+            case INT64 -> csv.appendInteger(row.getLong(index), isUnsigned);
+            case TEXT -> csv.appendText(row.getBinary(index));
+            case OTHER -> csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
+        }
+    }
+
+    private static String formatValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> "";
+            case Double number -> formatFloatingPoint(number, 0x1p53);
+            case Float number -> formatFloatingPoint(number, 0x1p24);
+            case BigDecimal number -> number.toPlainString();
+            case byte[] bytes -> new String(bytes, UTF_8);
+            default -> value.toString();
+        };
+    }
+
+    /**
+     * pandas stores integers with missing values as floating-point numbers. From {@code exactLimit} on they may be rounded, and
+     * keep the scientific notation that is refused for an ID.
+     */
+    private static String formatFloatingPoint(Number number, double exactLimit) {
+        double value = number.doubleValue();
+        if (Math.abs(value) >= exactLimit) {
+            return number.toString().replace("E", "E+");
+        }
+        if (Double.isNaN(value)) {
+            return "";
+        }
+        return value == Math.rint(value)
+                ? Long.toString((long) value)
+                : new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
+    }
+}
