@@ -26,6 +26,7 @@ class ArchitectureTest {
             "server.wal",
             "server.transport",
             "server.codec",
+            "server.trace",
             "server.runtime",
             "client",
             "raft",

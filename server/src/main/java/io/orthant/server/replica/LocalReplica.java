@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.server.trace.Trace;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,10 @@ public interface LocalReplica {
     interface WriteCallback {
         /** For {@code SaveTag}, {@code count} is the tag's size inside the range; otherwise it is 0. */
         void onOutcome(Outcome outcome, long count);
+
+        default Trace getTrace() {
+            return Trace.DISABLED;
+        }
     }
 
     /** Returns the descriptor at the applied index. */

@@ -8,6 +8,7 @@ import io.orthant.server.replica.LocalReplica.WriteCallback;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Stage;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ final class Proposer {
     private final MemoryBudget memory;
     private final Replica replica;
     private final Leader leader;
+    private final Queue<Proposal> uncommitted = new ArrayDeque<>();
     private final Queue<Proposal> unapplied = new ArrayDeque<>();
     private final Queue<Proposal> unacknowledged = new ArrayDeque<>();
     private long clockNanos;
@@ -117,10 +119,17 @@ final class Proposer {
         }
     }
 
+    void recordCommit(long commitIndex) {
+        while (!uncommitted.isEmpty() && uncommitted.element().index <= commitIndex) {
+            uncommitted.remove().callback.getTrace().endStage(Stage.REPLICATION, loop.getNanoTime());
+        }
+    }
+
     void recordResult(long index, RangeState.Result result) {
         Proposal proposal = unapplied.peek();
         if (proposal != null && proposal.index == index) {
             unacknowledged.add(unapplied.remove());
+            proposal.callback.getTrace().endStage(Stage.APPLY, loop.getNanoTime());
             if (result instanceof RangeState.Result.Completed completed) {
                 proposal.outcome = completed.outcome();
                 proposal.count = completed.count();
@@ -172,7 +181,9 @@ final class Proposer {
     }
 
     private void propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {
-        unapplied.add(new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), callback));
+        Proposal proposal = new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), callback);
+        uncommitted.add(proposal);
+        unapplied.add(proposal);
         replica.scheduleFlush();
     }
 }

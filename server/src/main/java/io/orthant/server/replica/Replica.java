@@ -324,6 +324,9 @@ final class Replica implements LocalReplica {
         }
         flushRaft();
         Leadership current = updateLeadership();
+        if (current != null) {
+            current.proposer().recordCommit(raft.getCommitIndex());
+        }
         applier.applyThrough(raft.getLog(), raft.getCommitIndex());
         announceChange();
         if (current != null && !isClosed) {

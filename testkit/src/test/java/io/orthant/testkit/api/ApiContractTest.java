@@ -284,6 +284,27 @@ class ApiContractTest {
     }
 
     @Test
+    void reportsTheStagesOfCountsAndUpdates() {
+        ApiClient logged = new ApiClient(HTTP, cluster.getUrl("n1"), null);
+        Path logFile = cluster.getLauncher().getLogFile("n1");
+        Waits.waitUntil("the update is in the log", Duration.ofSeconds(60), () -> {
+            logged.post("/v1/updates", "{'updates': [{'op': 'add', 'tag': 'a', 'user_ids': [1]}]}")
+                    .expectSuccess();
+            return contentOf(logFile.toFile())
+                    .lines()
+                    .anyMatch(line ->
+                            line.matches(".*POST /v1/updates took .* stages_ms=receive:.*,replication:.*,response:.*"));
+        });
+        logged.post("/v1/count", "{'expression': 'a'}").expectSuccess();
+        Waits.waitUntil(
+                "the count is in the metrics",
+                Duration.ofSeconds(60),
+                () -> logged.get("/metrics")
+                        .getText()
+                        .contains("orthant_stage_seconds_count{endpoint=\"POST /v1/count\",stage=\"evaluation\"}"));
+    }
+
+    @Test
     void servesProbesMetricsAndConsole() {
         api.get("/healthz").expectJson("{}");
         api.get("/readyz").expectJson("{}");

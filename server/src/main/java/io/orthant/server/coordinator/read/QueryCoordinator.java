@@ -33,6 +33,7 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
 import java.util.Arrays;
 import java.util.List;
@@ -404,6 +405,7 @@ public final class QueryCoordinator {
             Function<ReadContext, CompletableFuture<T>> reader,
             CompletableFuture<T> result) {
         long startNanos = loop.getNanoTime();
+        context.options().trace().endStage(Stage.ADMISSION, startNanos);
         EventLoop.Timer timer = loop.schedule(
                 Math.max(0, context.deadlineNanos() - startNanos),
                 () -> result.completeExceptionally(context.createTimeout()));

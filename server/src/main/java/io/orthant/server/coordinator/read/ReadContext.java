@@ -55,7 +55,8 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
     CompletableFuture<JobResult> tryJob(Job job, IdInterval interval, Query.Mode mode) {
         CompletableFuture<JobResult> result = new CompletableFuture<>();
         services.dispatcher()
-                .submitQuery(new Query(job, Scope.of(interval), mode, deadlineNanos, isAbandoned, result::complete));
+                .submitQuery(new Query(
+                        job, Scope.of(interval), mode, deadlineNanos, isAbandoned, options.trace(), result::complete));
         return result;
     }
 

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.trace.Trace;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ public record ReadOptions(
         boolean allowsUnknownTags,
         long timeoutMillis,
         boolean ignoresRestoreFence,
-        @Nullable ReadVersion version) {
+        @Nullable ReadVersion version,
+        Trace trace) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
@@ -26,11 +28,15 @@ public record ReadOptions(
 
     public ReadOptions(
             IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
-        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null);
+        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null, Trace.DISABLED);
     }
 
     public ReadOptions withVersion(@Nullable ReadVersion newVersion) {
-        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion);
+        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, trace);
+    }
+
+    public ReadOptions withTrace(Trace newTrace) {
+        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newTrace);
     }
 
     long getTimeoutNanos() {

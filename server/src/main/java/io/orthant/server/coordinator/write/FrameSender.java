@@ -34,13 +34,20 @@ final class FrameSender {
 
     private final Environment environment;
     private final Transport transport;
+    private final LongConsumer sentAttemptHandler;
     private final LongConsumer unsentAttemptHandler;
     private final Pacer pacer;
     private final Map<Destination, FrameStream> streams = new HashMap<>();
     private Map<String, List<Proposal>> pendingProposals = new LinkedHashMap<>();
 
     /** @param unsentAttemptHandler receives the ID of each attempt that the transport certainly did not send */
-    FrameSender(Environment environment, Transport transport, Pacing pacing, LongConsumer unsentAttemptHandler) {
+    FrameSender(
+            Environment environment,
+            Transport transport,
+            Pacing pacing,
+            LongConsumer sentAttemptHandler,
+            LongConsumer unsentAttemptHandler) {
+        this.sentAttemptHandler = sentAttemptHandler;
         this.environment = environment;
         this.transport = transport;
         this.unsentAttemptHandler = unsentAttemptHandler;
@@ -79,8 +86,9 @@ final class FrameSender {
         FrameStream stream = streams.computeIfAbsent(
                 destination, _ -> new FrameStream(environment.random().nextLong()));
         WriteFrame frame = new WriteFrame(stream.id, stream.frameCount++, proposals);
-        if (!transport.send(destination.nodeId(), destination.lane(), frame)) {
-            proposals.forEach(proposal -> unsentAttemptHandler.accept(proposal.attemptId()));
-        }
+        LongConsumer handler = transport.send(destination.nodeId(), destination.lane(), frame)
+                ? sentAttemptHandler
+                : unsentAttemptHandler;
+        proposals.forEach(proposal -> handler.accept(proposal.attemptId()));
     }
 }

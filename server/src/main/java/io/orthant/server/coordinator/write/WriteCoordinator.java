@@ -15,6 +15,7 @@ import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.replica.Write;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -148,7 +149,8 @@ public final class WriteCoordinator {
                 return;
             }
             Write write = new Write(IdInterval.ALL, producer.id(), producer.sequence(), operation);
-            dispatcher.submitWrite(write, 0, deadlineNanos, result -> {
+            options.trace().endStage(Stage.ADMISSION, environment.loop().getNanoTime());
+            dispatcher.submitWrite(write, 0, deadlineNanos, options.trace(), result -> {
                 budget.release(charge);
                 if (options.producerId() == null) {
                     producers.releaseProducer(producer);

@@ -20,6 +20,8 @@ import io.orthant.server.replica.Write;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers;
+import io.orthant.server.trace.StageTimes;
+import io.orthant.server.trace.Trace;
 import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
@@ -92,10 +94,18 @@ final class WriteDispatcher {
         locator = new LeaderLocator(environment, transport, view, peers);
         relays = new RelaySelector(loop, view, peers, relayNodeCount);
         Workers workers = environment.workers();
-        leaderSender =
-                new FrameSender(environment, transport, Pacing.forWriteFrames(workers), this::handleUnsentAttempt);
-        relaySender =
-                new FrameSender(environment, transport, Pacing.forRelayedFrames(workers), this::handleUnsentAttempt);
+        leaderSender = new FrameSender(
+                environment,
+                transport,
+                Pacing.forWriteFrames(workers),
+                this::handleSentAttempt,
+                this::handleUnsentAttempt);
+        relaySender = new FrameSender(
+                environment,
+                transport,
+                Pacing.forRelayedFrames(workers),
+                this::handleSentAttempt,
+                this::handleUnsentAttempt);
         retryCounter = Counter.builder("orthant.write.retries")
                 .description("Parts of write requests that were refused or unanswered and dispatched again")
                 .register(environment.metrics());
@@ -112,18 +122,18 @@ final class WriteDispatcher {
         locator.start();
         transport.register(WriteReplies.class, (nodeId, message) -> {
             peers.recordMessage(nodeId);
-            message.replies().forEach(reply -> handleReply(nodeId, reply));
+            message.replies().forEach(reply -> handleReply(nodeId, reply, message.times()));
         });
         transport.addDisconnectListener(this::handleDisconnect);
     }
 
     /** Applies {@code write} to every range in its interval and calls {@code callback} once. */
-    void submitWrite(Write write, int hopCount, long deadlineNanos, Consumer<WriteResult> callback) {
+    void submitWrite(Write write, int hopCount, long deadlineNanos, Trace trace, Consumer<WriteResult> callback) {
         if (!view.isReady()) {
             callback.accept(WriteResult.ofRejection(write.interval(), Cause.UNAVAILABLE));
             return;
         }
-        WriteRequest request = new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, callback);
+        WriteRequest request = new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, trace, callback);
         WritePart whole = request.addPart(write.interval(), write.operation(), false);
         scheduleCheck(request);
         whole.usesCellRelay =
@@ -241,6 +251,13 @@ final class WriteDispatcher {
         return attempt;
     }
 
+    private void handleSentAttempt(long attemptId) {
+        Attempt attempt = unansweredAttempts.get(attemptId);
+        if (attempt != null) {
+            attempt.part().flushNanos = loop.getNanoTime();
+        }
+    }
+
     private void handleUnsentAttempt(long attemptId) {
         Attempt attempt = takeAttempt(attemptId);
         if (attempt != null && attempt.equals(attempt.part().attempt)) {
@@ -259,13 +276,16 @@ final class WriteDispatcher {
         }
     }
 
-    private void handleReply(String nodeId, Reply reply) {
+    private void handleReply(String nodeId, Reply reply, @Nullable StageTimes remoteTimes) {
         Attempt attempt = takeAttempt(reply.attemptId());
         if (attempt == null) {
             return;
         }
         WritePart part = attempt.part();
         boolean isCurrent = attempt.equals(part.attempt);
+        if (isCurrent) {
+            part.request.recordReply(attempt, loop.getNanoTime(), remoteTimes);
+        }
         switch (reply) {
             case ReplicaReply replicaReply -> handleReplicaReply(part, isCurrent, nodeId, replicaReply);
             case RelayReply relayReply -> handleRelayResult(part, isCurrent, relayReply.result());

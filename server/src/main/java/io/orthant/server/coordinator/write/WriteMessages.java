@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.Write;
+import io.orthant.server.trace.StageTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,9 @@ public final class WriteMessages {
     /** @param hopCount the number of relays that the part has reached, the receiver included */
     public record Relay(int hopCount, long timeoutNanos) {}
 
-    public record WriteReplies(List<Reply> replies) {}
+    /** @param times those of the last reply, for which the others have waited */
+    public record WriteReplies(
+            List<Reply> replies, @Nullable StageTimes times) {}
 
     /** The answer to a {@link Proposal}. */
     public sealed interface Reply {

@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.write;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.trace.Trace;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param producerId null lets the coordinator use one of its own; {@code sequence} is then ignored
  */
-public record WriteOptions(@Nullable String producerId, long sequence, Duration timeout) {
+public record WriteOptions(@Nullable String producerId, long sequence, Duration timeout, Trace trace) {
     /** Every range stores each producer ID for a day, so its size is limited. */
     public static final int MAX_PRODUCER_ID_BYTES = 256;
 
@@ -32,6 +33,10 @@ public record WriteOptions(@Nullable String producerId, long sequence, Duration 
                 throw new OrthantException(ErrorCode.INVALID_REQUEST, "sequence " + sequence + " is negative");
             }
         }
+    }
+
+    public WriteOptions(@Nullable String producerId, long sequence, Duration timeout) {
+        this(producerId, sequence, timeout, Trace.DISABLED);
     }
 
     public static WriteOptions withTimeout(Duration timeout) {

@@ -31,6 +31,9 @@ final class WritePart {
     /** False once a follower has failed to relay this part, which must not loop between the two nodes. */
     boolean allowsFollowerRelay = true;
 
+    /** When the frame with the latest attempt was sent. */
+    long flushNanos;
+
     int unansweredAttemptCount;
     int retryCount;
     int probeRoundCount;

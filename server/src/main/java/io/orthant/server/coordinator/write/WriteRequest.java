@@ -6,6 +6,10 @@ import io.orthant.server.coordinator.write.WriteResult.Failure;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.Write;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.RoundTrip;
+import io.orthant.server.trace.Stage;
+import io.orthant.server.trace.StageTimes;
+import io.orthant.server.trace.Trace;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -27,16 +31,26 @@ final class WriteRequest {
     /** When relays give up: early enough for their precise results to arrive before the deadline. */
     final long relayDeadlineNanos;
 
+    final Trace trace;
     final List<Long> attemptIds = new ArrayList<>();
     EventLoop.@Nullable Timer checkTimer;
 
     private final Set<WritePart> openParts = new LinkedHashSet<>();
     private final List<Failure> failures = new ArrayList<>();
     private final Consumer<WriteResult> callback;
+    private WritePart.@Nullable Attempt lastAttempt;
+    private @Nullable RoundTrip lastRoundTrip;
     private long count;
     private boolean hasAcknowledgedPart;
 
-    WriteRequest(Write write, int hopCount, long startNanos, long deadlineNanos, Consumer<WriteResult> callback) {
+    WriteRequest(
+            Write write,
+            int hopCount,
+            long startNanos,
+            long deadlineNanos,
+            Trace trace,
+            Consumer<WriteResult> callback) {
+        this.trace = trace;
         this.producerId = write.producerId();
         this.sequence = write.sequence();
         this.hopCount = hopCount;
@@ -81,7 +95,21 @@ final class WriteRequest {
         failures.add(new Failure(part.interval, cause, part.mayApply()));
     }
 
+    void recordReply(WritePart.Attempt attempt, long receivedNanos, @Nullable StageTimes remoteTimes) {
+        lastAttempt = attempt;
+        lastRoundTrip = new RoundTrip(
+                attempt.isRelayed() ? Stage.CELL_NETWORK : Stage.REPLICA_NETWORK,
+                attempt.part().flushNanos,
+                receivedNanos,
+                remoteTimes);
+    }
+
     void reportResult() {
+        if (lastAttempt != null && lastRoundTrip != null) {
+            trace.endStage(Stage.DISPATCH, lastAttempt.sentNanos());
+            trace.endStage(hopCount == 0 ? Stage.ENTRY_BATCH : Stage.CELL_BATCH, lastRoundTrip.sentNanos());
+            trace.addRoundTrip(lastRoundTrip);
+        }
         failures.sort(Comparator.comparingLong(failure -> failure.interval().firstId()));
         callback.accept(new WriteResult(count, hasAcknowledgedPart, List.copyOf(failures)));
     }

@@ -23,6 +23,8 @@ import io.orthant.server.replica.ReplicaStatus;
 import io.orthant.server.replica.Write;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Stage;
+import io.orthant.server.trace.Trace;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
@@ -105,10 +107,21 @@ final class WriteService {
 
     private void proposeWrite(long attemptId, Write write, FrameReplies replies) {
         IdInterval interval = write.interval();
-        LocalReplica.WriteCallback callback = (outcome, count) -> {
-            boolean isMisrouted = outcome == Outcome.NOT_LEADER || outcome == Outcome.WRONG_RANGE;
-            List<ReplicaReport> reports = isMisrouted ? listReports(List.of(interval)) : List.of();
-            replies.addReply(new ReplicaReply(attemptId, outcome, count, reports), outcome == Outcome.DONE);
+        Trace trace = new Trace(replies.arrivalNanos);
+        trace.endStage(Stage.DISPATCH, loop.getNanoTime());
+        LocalReplica.WriteCallback callback = new LocalReplica.WriteCallback() {
+            @Override
+            public Trace getTrace() {
+                return trace;
+            }
+
+            @Override
+            public void onOutcome(Outcome outcome, long count) {
+                trace.endStage(Stage.ACKNOWLEDGEMENT, loop.getNanoTime());
+                boolean isMisrouted = outcome == Outcome.NOT_LEADER || outcome == Outcome.WRONG_RANGE;
+                List<ReplicaReport> reports = isMisrouted ? listReports(List.of(interval)) : List.of();
+                replies.addReply(new ReplicaReply(attemptId, outcome, count, reports), outcome == Outcome.DONE, trace);
+            }
         };
         LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
         if (replica == null) {
@@ -119,17 +132,19 @@ final class WriteService {
     }
 
     private void relayWrite(long attemptId, Write write, Relay relay, FrameReplies replies) {
+        Trace trace = new Trace(replies.arrivalNanos);
         long charge = WriteBudget.computeRelayCharge(write.operation());
         if (!budget.tryReserve(charge)) {
             replies.addReply(
                     new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)),
-                    false);
+                    false,
+                    trace);
             return;
         }
-        dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), result -> {
+        dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), trace, result -> {
             budget.release(charge);
             replies.addReply(
-                    new RelayReply(attemptId, result), result.failures().isEmpty());
+                    new RelayReply(attemptId, result), result.failures().isEmpty(), trace);
         });
     }
 
@@ -151,6 +166,8 @@ final class WriteService {
     /** Collects the replies to one frame, so that they usually return in one message. */
     private final class FrameReplies {
         private final String nodeId;
+        private final long arrivalNanos = loop.getNanoTime();
+        private Trace lastTrace = Trace.DISABLED;
         private List<Reply> unsentReplies = new ArrayList<>();
         private int outstandingCount;
         private EventLoop.@Nullable Timer timer;
@@ -162,7 +179,8 @@ final class WriteService {
         }
 
         /** Only an acknowledgement waits, because the retry of a refused part delays its request. */
-        void addReply(Reply reply, boolean isAcknowledgement) {
+        void addReply(Reply reply, boolean isAcknowledgement, Trace trace) {
+            lastTrace = trace;
             unsentReplies.add(reply);
             outstandingCount--;
             if (isSendDue) {
@@ -182,7 +200,10 @@ final class WriteService {
         private void sendReplies() {
             timer = null;
             isSendDue = false;
-            transport.send(nodeId, Lane.REPLICATION, new WriteReplies(unsentReplies));
+            transport.send(
+                    nodeId,
+                    Lane.REPLICATION,
+                    new WriteReplies(unsentReplies, lastTrace.finishForReply(loop.getNanoTime())));
             unsentReplies = new ArrayList<>();
         }
     }

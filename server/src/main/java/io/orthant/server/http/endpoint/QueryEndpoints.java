@@ -177,9 +177,10 @@ public final class QueryEndpoints {
     static ReadOptions getReadOptions(Request request) {
         Parameters parameters = request.getParameters();
         return new ReadOptions(
-                parameters.getInterval(),
-                parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
-                request.getTimeout(DEFAULT_TIMEOUT).toMillis());
+                        parameters.getInterval(),
+                        parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
+                        request.getTimeout(DEFAULT_TIMEOUT).toMillis())
+                .withTrace(request.getTrace());
     }
 
     private CompletableFuture<?> computeBreakdown(Parameters parameters, ReadOptions options) {

@@ -116,7 +116,8 @@ public final class WriteEndpoints {
         if ((producerId == null) != (sequence == null)) {
             throw Parameters.createError("give both \"producer_id\" and \"sequence\", or neither");
         }
-        return new WriteOptions(producerId, sequence == null ? 0 : sequence, request.getTimeout(defaultTimeout));
+        return new WriteOptions(
+                producerId, sequence == null ? 0 : sequence, request.getTimeout(defaultTimeout), request.getTrace());
     }
 
     private CompletableFuture<?> applyUpdates(Request request) {

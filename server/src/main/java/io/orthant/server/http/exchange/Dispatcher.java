@@ -9,6 +9,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -122,9 +123,11 @@ public final class Dispatcher {
                 .thenApplyAsync(
                         _ -> accessControl.guardResult(request, endpoint, runHandler(request, endpoint, body)),
                         executor)
-                .thenCompose(result -> result.thenApplyAsync(
-                        value -> JsonResponses.encodeResult(value, request.getParameters()),
-                        isInline ? request.getConnectionExecutor() : blockingExecutor))
+                .thenCompose(result -> result.whenComplete(
+                                (_, _) -> request.getTrace().endStage(Stage.OTHER, System.nanoTime()))
+                        .thenApplyAsync(
+                                value -> JsonResponses.encodeResult(value, request.getParameters()),
+                                isInline ? request.getConnectionExecutor() : blockingExecutor))
                 .exceptionally(failure -> JsonResponses.encodeFailure(failure, request.getParameters()));
     }
 
@@ -135,6 +138,7 @@ public final class Dispatcher {
         if (endpoint.execution() == Endpoint.Execution.AUDITED) {
             recorder.auditStart(request);
         }
+        request.getTrace().endStage(Stage.RECEIVE, System.nanoTime());
         try {
             return endpoint.handler().handleRequest(request);
         } catch (IOException e) {

@@ -8,6 +8,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.security.Principal;
+import io.orthant.server.trace.Trace;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -25,6 +26,7 @@ public final class Request {
     private final EventLoop loop;
     private final MemoryBudget budget;
     private final long startNanos = System.nanoTime();
+    private final Trace trace = new Trace(startNanos);
     private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
     private @Nullable Endpoint endpoint;
     private @Nullable Principal principal;
@@ -48,6 +50,10 @@ public final class Request {
 
     public HttpRequest getHead() {
         return head;
+    }
+
+    public Trace getTrace() {
+        return trace;
     }
 
     public Parameters getParameters() {

@@ -7,10 +7,12 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.Json;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.Principal;
+import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** Records requests in the audit log, the slow-query log and the metrics. Any thread may call it. */
 public final class RequestRecorder {
     private record SeriesKey(String endpointName, String outcome) {}
+
+    private record StageKey(String endpointName, Stage stage) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestRecorder.class);
     private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("io.orthant.SlowQuery");
@@ -40,10 +44,18 @@ public final class RequestRecorder {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    /** Each of these endpoints adds a histogram per stage. */
+    private static final Set<String> STAGE_ENDPOINT_NAMES = Set.of("POST /v1/count", "POST /v1/updates");
+
+    private static final Duration[] STAGE_BUCKETS = LongStream.of(1, 3, 10, 30, 100, 300, 1000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
     private final AuditLog auditLog;
     private final MeterRegistry metrics;
     private final long slowQueryNanos;
     private final Map<SeriesKey, Timer> timers = new ConcurrentHashMap<>();
+    private final Map<StageKey, Timer> stageTimers = new ConcurrentHashMap<>();
     private final AtomicLong nextSlowQueryLogNanos = new AtomicLong(System.nanoTime());
 
     public RequestRecorder(AuditLog auditLog, MeterRegistry metrics, Duration slowQueryThreshold) {
@@ -90,9 +102,16 @@ public final class RequestRecorder {
     }
 
     void recordCompletion(Request request, @Nullable ErrorCode errorCode) {
+        request.getTrace().endStage(Stage.RESPONSE, System.nanoTime());
         long elapsedNanos = request.getElapsedNanos();
         SeriesKey key = new SeriesKey(getEndpointName(request), formatOutcome(errorCode));
         timers.computeIfAbsent(key, this::registerTimer).record(elapsedNanos, TimeUnit.NANOSECONDS);
+        if (STAGE_ENDPOINT_NAMES.contains(key.endpointName())) {
+            request.getTrace()
+                    .forEachStage((stage, nanos) -> stageTimers
+                            .computeIfAbsent(new StageKey(key.endpointName(), stage), this::registerStageTimer)
+                            .record(nanos, TimeUnit.NANOSECONDS));
+        }
         Endpoint endpoint = request.getEndpoint();
         // Exports, imports and admin calls take long by design, and the audit log has their times.
         if (elapsedNanos >= slowQueryNanos
@@ -100,12 +119,13 @@ public final class RequestRecorder {
                 && endpoint.execution() != Endpoint.Execution.AUDITED
                 && acquireSlowQueryPermit()) {
             SLOW_QUERY_LOGGER.warn(
-                    "{} took {} ms: outcome={} principal={} client={} parameters={}",
+                    "{} took {} ms: outcome={} principal={} client={} stages_ms={} parameters={}",
                     key.endpointName(),
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                     key.outcome(),
                     getPrincipalName(request),
                     request.getClientAddress(),
+                    request.getTrace(),
                     StringUtils.abbreviate(
                             Json.MAPPER
                                     .valueToTree(request.getParameters().summarize())
@@ -125,6 +145,14 @@ public final class RequestRecorder {
                 .description("Time from a request's first header to the last byte of its response")
                 .tags("endpoint", key.endpointName(), "outcome", key.outcome())
                 .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(metrics);
+    }
+
+    private Timer registerStageTimer(StageKey key) {
+        return Timer.builder("orthant.stage")
+                .description("Time in one stage, on any node, of a request that entered at this node")
+                .tags("endpoint", key.endpointName(), "stage", key.stage().getLabel())
+                .serviceLevelObjectives(STAGE_BUCKETS)
                 .register(metrics);
     }
 

@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
 import java.util.ArrayDeque;
@@ -58,6 +59,7 @@ final class Batcher {
                 if (query.isAbandoned().getAsBoolean()) {
                     query.callback().accept(JobResult.ofNoRange(query.job(), JobResult.Status.TIMEOUT));
                 } else {
+                    query.trace().endStage(waitStage, loop.getNanoTime());
                     taken.add(query);
                 }
             }
@@ -96,6 +98,7 @@ final class Batcher {
 
     private final EventLoop loop;
     private final Pacing pacing;
+    private final Stage waitStage;
     private final @Nullable BurstGate burstGate;
     private final int maxInFlightCount;
     private final int maxUnpacedMessageCount;
@@ -103,14 +106,14 @@ final class Batcher {
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
 
     /**
-     * @param isEntry whether queries come from clients. At a delegate, every late node would look like a burst, and a burst
+     * @param waitStage {@code ENTRY_BATCH} if queries come from clients. At a delegate, every late node would look like a burst, and a burst
      *     suspends hedging
      * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
      * @param batchStarter returns the number of messages that it has sent
      */
     Batcher(
             Environment environment,
-            boolean isEntry,
+            Stage waitStage,
             int maxInFlightCount,
             int maxUnpacedMessageCount,
             ToIntFunction<Batch> batchStarter) {
@@ -119,7 +122,8 @@ final class Batcher {
         loop = environment.loop();
         pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
-        burstGate = isEntry ? new BurstGate(loop, this::startExtraBatches) : null;
+        this.waitStage = waitStage;
+        burstGate = waitStage == Stage.ENTRY_BATCH ? new BurstGate(loop, this::startExtraBatches) : null;
     }
 
     /** The caller bounds the number of unfinished queries. */

@@ -10,6 +10,7 @@ import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Stage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntBiFunction;
@@ -44,6 +45,7 @@ final class DelegateService {
     DelegateService(
             Environment environment,
             ClusterView view,
+            Stage waitStage,
             int maxInFlightCount,
             ToIntBiFunction<Batch, Runnable> batchStarter) {
         loop = environment.loop();
@@ -52,7 +54,7 @@ final class DelegateService {
         this.view = view;
         batcher = new Batcher(
                 environment,
-                false,
+                waitStage,
                 maxInFlightCount,
                 0,
                 batch -> batchStarter.applyAsInt(batch, () -> stallNotifier.notifyCallers(batch.getScope())));
@@ -78,6 +80,7 @@ final class DelegateService {
                     request.role() == Request.DelegateRole.BULK_AGGREGATOR ? Query.Mode.SHARED_BULK : Query.Mode.SHARED,
                     call.getDeadlineNanos(),
                     call::isAbandoned,
+                    call.getTrace(),
                     result -> {
                         queryCount--;
                         results[jobIndex] = result;

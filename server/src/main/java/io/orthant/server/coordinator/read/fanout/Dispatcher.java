@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.trace.Stage;
 
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
 public final class Dispatcher {
@@ -32,15 +33,21 @@ public final class Dispatcher {
         bulkTree = new Delegator(environment, view, rpc, reader, DelegateRole.BULK_AGGREGATOR, fanOut);
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
         entryBatcher = new Batcher(
-                environment, true, MAX_BATCHES_IN_FLIGHT, fanOut.maxDirectNodeCount(), forwarder::startBatch);
+                environment,
+                Stage.ENTRY_BATCH,
+                MAX_BATCHES_IN_FLIGHT,
+                fanOut.maxDirectNodeCount(),
+                forwarder::startBatch);
         // A root of few cells pauses as long as an aggregator, which could not use more frequent batches.
         forwardingService = new DelegateService(
                 environment,
                 view,
+                Stage.ROOT_BATCH,
                 MAX_ROOT_BATCHES_IN_FLIGHT,
                 (batch, stallListener) -> Math.max(tree.startBatch(batch, stallListener), fanOut.minCellSize()));
-        aggregatorService = new DelegateService(environment, view, MAX_BATCHES_IN_FLIGHT, reader::startBatch);
-        bulkService = new DelegateService(environment, view, 1, reader::startBatch);
+        aggregatorService =
+                new DelegateService(environment, view, Stage.CELL_BATCH, MAX_BATCHES_IN_FLIGHT, reader::startBatch);
+        bulkService = new DelegateService(environment, view, Stage.CELL_BATCH, 1, reader::startBatch);
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */

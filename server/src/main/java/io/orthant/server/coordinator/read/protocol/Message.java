@@ -1,11 +1,18 @@
 package io.orthant.server.coordinator.read.protocol;
 
+import io.orthant.server.trace.StageTimes;
+import org.jspecify.annotations.Nullable;
+
 /** What the read protocol passes to the transport. */
 public sealed interface Message {
     /** The receiver ignores a repeated {@code callId} while it works on the first. */
     record Call(long callId, long timeoutNanos, Request request) implements Message {}
 
-    record Reply(long callId, Response response) implements Message {
+    record Reply(long callId, Response response, @Nullable StageTimes times) implements Message {
+        public Reply(long callId, Response response) {
+            this(callId, response, null);
+        }
+
         /**
          * Says that the sender cannot reach the nodes that a call needs, but keeps trying. It has the complement of the call's
          * ID. No call has a negative one, so version 0.1.0 ignores the notice.

@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.read.quorum;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.trace.RoundTrip;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,7 @@ public final class Batch {
     private final BooleanSupplier isInBurst;
     private @Nullable Runnable slotReleaser;
     private Runnable completionListener = () -> {};
+    private @Nullable RoundTrip lastRoundTrip;
 
     /** Creates a batch that holds no slot. */
     public Batch(Query query) {
@@ -37,6 +39,10 @@ public final class Batch {
 
     public void setCompletionListener(Runnable listener) {
         completionListener = listener;
+    }
+
+    void setLastRoundTrip(RoundTrip trip) {
+        lastRoundTrip = trip;
     }
 
     public List<Job> getJobs() {
@@ -83,6 +89,9 @@ public final class Batch {
         completionListener.run();
         releaseSlot();
         for (int index = 0; index < queries.size(); index++) {
+            if (lastRoundTrip != null) {
+                queries.get(index).trace().addRoundTrip(lastRoundTrip);
+            }
             queries.get(index).callback().accept(results.get(index));
         }
     }

@@ -12,6 +12,7 @@ import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.Ticker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,7 @@ public final class HedgePolicy {
                 tokens = Math.min(MAX_TOKENS, tokens + earned);
             }
             attempt.call = rpc.sendRequest(nodeId, request, batch.getDeadlineNanos(), response -> {
+                batch.setLastRoundTrip(Objects.requireNonNull(attempt.call).getRoundTrip());
                 attempt.call = null;
                 attempt.responseNanos = ticker.getObservedNanos();
                 if (isExpensive

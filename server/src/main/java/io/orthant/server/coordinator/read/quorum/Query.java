@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.read.quorum;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
+import io.orthant.server.trace.Trace;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -17,7 +18,17 @@ public record Query(
         Mode mode,
         long deadlineNanos,
         BooleanSupplier isAbandoned,
+        Trace trace,
         Consumer<JobResult> callback) {
+    public Query(
+            Job job,
+            Scope scope,
+            Mode mode,
+            long deadlineNanos,
+            BooleanSupplier isAbandoned,
+            Consumer<JobResult> callback) {
+        this(job, scope, mode, deadlineNanos, isAbandoned, Trace.DISABLED, callback);
+    }
 
     public enum Mode {
         /** Interactive and cheap, so it shares frames with other queries. */

@@ -7,12 +7,16 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.RoundTrip;
+import io.orthant.server.trace.Stage;
+import io.orthant.server.trace.StageTimes;
 import io.orthant.server.transport.Transport;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests and matches their responses. Only the event loop may call it. */
 public final class RpcClient {
@@ -33,6 +37,8 @@ public final class RpcClient {
         private final long deadlineNanos;
         private final Consumer<Response> callback;
         private final long startNanos = ticker.getObservedNanos();
+        private final long firstSendNanos = loop.getNanoTime();
+        private @Nullable StageTimes remoteTimes;
         private long lastSendNanos;
         private boolean isStalled;
 
@@ -46,6 +52,14 @@ public final class RpcClient {
         /** Returns whether the node has sent a stall notice for this call. */
         public boolean isStalled() {
             return isStalled;
+        }
+
+        /** Only the callback may call it. */
+        public RoundTrip getRoundTrip() {
+            Stage stage = !(request instanceof Request.Delegate delegate)
+                    ? Stage.REPLICA_NETWORK
+                    : delegate.role() == Request.DelegateRole.ROOT ? Stage.ROOT_NETWORK : Stage.CELL_NETWORK;
+            return new RoundTrip(stage, firstSendNanos, loop.getNanoTime(), remoteTimes);
         }
 
         /** Drops the callback and tells the node to stop working. It has no effect after the response. */
@@ -98,6 +112,7 @@ public final class RpcClient {
             if (reply.isStallNotice()) {
                 call.isStalled = true;
             } else {
+                call.remoteTimes = reply.times();
                 completeCall(reply.callId(), reply.response());
             }
         });

@@ -4,6 +4,7 @@ import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Trace;
 import io.orthant.server.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,11 +21,16 @@ public final class RpcServer {
     public final class ActiveCall {
         private final CallKey key;
         private final long deadlineNanos;
+        private final Trace trace = new Trace(loop.getNanoTime());
         private volatile boolean isCancelled;
 
         private ActiveCall(CallKey key, long deadlineNanos) {
             this.key = key;
             this.deadlineNanos = deadlineNanos;
+        }
+
+        public Trace getTrace() {
+            return trace;
         }
 
         public long getDeadlineNanos() {
@@ -47,7 +53,10 @@ public final class RpcServer {
             if (!isAbandoned()) {
                 boolean isLarge = response instanceof Response.IdBlock || response instanceof Response.TagTotals;
                 Transport.Lane lane = isLarge ? Transport.Lane.BULK : Transport.Lane.INTERACTIVE;
-                transport.send(key.senderNodeId(), lane, new Message.Reply(key.callId(), response));
+                transport.send(
+                        key.senderNodeId(),
+                        lane,
+                        new Message.Reply(key.callId(), response, trace.finishForReply(loop.getNanoTime())));
             }
         }
     }

@@ -15,6 +15,7 @@ import io.orthant.server.replica.ReadView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.runtime.Workers;
+import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -150,6 +151,7 @@ public final class FrameService {
 
     /** A pinned version must include the staged copies that its job reads. Copying them is too slow for the event loop. */
     private void prepareView(Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {
+        slot.work().endStage(Stage.FRESHNESS);
         if (view == null || !view.descriptor().interval().overlaps(frame.bounds())) {
             slot.complete(null);
             return;

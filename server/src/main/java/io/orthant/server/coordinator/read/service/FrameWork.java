@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.QueryScheduler;
+import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +21,7 @@ final class FrameWork {
         void complete(@Nullable Evaluation evaluation) {
             work.evaluations[index] = evaluation;
             if (work.pendingCount.decrementAndGet() == 0) {
+                work.endStage(Stage.EVALUATION);
                 work.loop.execute(work::finish);
             }
         }
@@ -61,6 +63,10 @@ final class FrameWork {
         return account;
     }
 
+    void endStage(Stage stage) {
+        call.getTrace().endStage(stage, loop.getNanoTime());
+    }
+
     int getJobCount() {
         return jobs.size();
     }
@@ -68,6 +74,7 @@ final class FrameWork {
     /** The first worker compiles for all, which keeps parsing off the event loop. */
     synchronized CompiledJobs compileJobs() {
         if (compiledJobs == null) {
+            endStage(Stage.WORKER_QUEUE);
             compiledJobs = new CompiledJobs(jobs, planCache);
         }
         return compiledJobs;

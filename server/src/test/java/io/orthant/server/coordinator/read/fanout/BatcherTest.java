@@ -10,6 +10,7 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.trace.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,8 +24,12 @@ class BatcherTest {
     void onlyAnEntryNodeHoldsQueriesBehindABacklog(boolean isEntry) {
         Simulation simulation = new Simulation(1, new RecordCodec(List.of()));
         List<Batch> batches = new ArrayList<>();
-        Batcher batcher =
-                new Batcher(simulation.addMachine("n1").startProcess().getEnvironment(), isEntry, 8, 0, batch -> {
+        Batcher batcher = new Batcher(
+                simulation.addMachine("n1").startProcess().getEnvironment(),
+                isEntry ? Stage.ENTRY_BATCH : Stage.CELL_BATCH,
+                8,
+                0,
+                batch -> {
                     batches.add(batch);
                     return 0;
                 });
