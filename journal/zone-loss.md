@@ -89,8 +89,8 @@ within 1.5 s. The cut lasts until the counts have ended, so many also failed wit
 
 An aggregator sends the notice when a majority of some range has been silent for 250 ms. The caller then also asks a delegate in another zone, and takes
 the first result. If that one stalls too, the majority is probably lost, and the caller waits. A root sends the notice when a slice has no working
-aggregator in two zones. Slow workers or the loss of one zone meet neither condition. The notice is a reply with a negative call ID, which older nodes
-ignore; a new message type would have needed a stop of the whole cluster to upgrade.
+aggregator in two zones. Slow workers or the loss of one zone meet neither condition. The notice was a reply with a negative call ID, which older nodes
+ignored, until messages became [extensible](extensible-messages.md).
 
 Simulated, 48 nodes, one seed. The orders z0, z2 and z2, z0 had no count above 62 ms, before or after.
 

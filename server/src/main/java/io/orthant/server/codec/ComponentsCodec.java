@@ -26,13 +26,15 @@ final class ComponentsCodec implements ValueCodec {
     private final Class<?> type;
     private final RecordComponent[] components;
     private final ValueCodec[] codecs;
+    private final boolean isExtensible;
 
     /** Created on first use, since a process needs few of its types soon after its start. */
     private volatile @Nullable MethodHandle writer;
 
     private volatile @Nullable MethodHandle reader;
 
-    ComponentsCodec(Class<?> type) {
+    ComponentsCodec(Class<?> type, boolean isExtensible) {
+        this.isExtensible = isExtensible;
         this.type = type;
         components = type.getRecordComponents();
         codecs = new ValueCodec[components.length];
@@ -40,20 +42,35 @@ final class ComponentsCodec implements ValueCodec {
 
     /** Separate from the constructor, so that a record can contain its own type. */
     void resolveComponents(Function<AnnotatedType, ValueCodec> resolver) {
+        int lastNumber = OptionalFieldCodec.END_MARKER;
         for (int i = 0; i < components.length; i++) {
             codecs[i] = resolver.apply(components[i].getAnnotatedType());
+            OptionalField field = components[i].getAnnotation(OptionalField.class);
+            if (field == null && lastNumber == OptionalFieldCodec.END_MARKER) {
+                continue;
+            }
+            if (!isExtensible
+                    || field == null
+                    || field.value() <= lastNumber
+                    || !(codecs[i] instanceof ContainerCodecs.NullableCodec nullable)) {
+                throw new IllegalArgumentException(
+                        type.getSimpleName() + "." + components[i].getName()
+                                + ": optional fields need an extensible codec, and must be last, @Nullable and ascending from 1");
+            }
+            lastNumber = field.value();
+            codecs[i] = new OptionalFieldCodec(lastNumber, nullable.valueCodec());
         }
     }
 
     @Override
     public void write(RecordOutput output, @Nullable Object value) {
         requireNonNull(value);
-        if (codecs.length == 0) {
-            output.writeBoolean(false);
-        }
         try {
             MethodHandle handle = writer;
             (handle != null ? handle : createWriter()).invokeExact(output, value);
+            if (hasEndMarker()) {
+                output.writeUnsigned(OptionalFieldCodec.END_MARKER);
+            }
         } catch (RuntimeException | Error e) {
             throw e;
         } catch (Throwable e) {
@@ -64,12 +81,16 @@ final class ComponentsCodec implements ValueCodec {
     @Override
     public Object read(RecordInput input) {
         input.enterRecord();
-        if (codecs.length == 0) {
-            input.readFixed(1);
-        }
         try {
             MethodHandle handle = reader;
-            return (Object) (handle != null ? handle : createReader()).invokeExact(input);
+            Object value = (Object) (handle != null ? handle : createReader()).invokeExact(input);
+            if (isExtensible) {
+                OptionalFieldCodec.skipFieldsBelow(input, Integer.MAX_VALUE);
+            }
+            if (hasEndMarker()) {
+                input.readFixed(1);
+            }
+            return value;
         } catch (MalformedRecordException | Error e) {
             throw e;
         } catch (Throwable e) {
@@ -77,6 +98,11 @@ final class ComponentsCodec implements ValueCodec {
         } finally {
             input.leaveRecord();
         }
+    }
+
+    /** A record without components has one too, since every encoding takes at least one byte. */
+    private boolean hasEndMarker() {
+        return isExtensible || codecs.length == 0;
     }
 
     private MethodHandle createWriter() throws ReflectiveOperationException {

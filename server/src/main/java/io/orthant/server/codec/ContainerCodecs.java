@@ -125,7 +125,7 @@ final class ContainerCodecs {
 
         @Override
         public @Nullable Object read(RecordInput input) {
-            return codecs.get(input.readIndex(codecs.size())).read(input);
+            return codecs.get(input.readVariantIndex(codecs.size())).read(input);
         }
 
         @Override

@@ -76,7 +76,7 @@ final class LeafCodecs {
                                     .toList(),
                     Object.class,
                     (output, value) -> output.writeUnsigned(((Enum<?>) value).ordinal()),
-                    input -> constants[input.readIndex(constants.length)]);
+                    input -> constants[input.readVariantIndex(constants.length)]);
         }
         return LEAVES.stream().filter(leaf -> leaf.type() == type).findFirst().orElse(null);
     }

@@ -1,7 +1,7 @@
 package io.orthant.server.codec;
 
 /** The bytes are not the encoding of a registered record. */
-public final class MalformedRecordException extends RuntimeException {
+public sealed class MalformedRecordException extends RuntimeException permits UnknownVariantException {
     private static final long serialVersionUID = 1L;
 
     MalformedRecordException(String message) {

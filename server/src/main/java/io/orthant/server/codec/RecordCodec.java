@@ -29,14 +29,35 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A component is a primitive other than {@code char}, its box, a string, an enum, {@code byte[]}, {@code int[]},
  * {@code long[]}, a list, set or map, a record, or a sealed interface of records. Only a type that is annotated {@link
- * Nullable} may be null. The encoding holds no names, so any change of {@link #describeSchema} needs a new format version.
+ * Nullable} may be null. The encoding holds no names, so any change of {@link #describeSchema} needs a new format version,
+ * except for those that {@link #createExtensible} allows.
  */
 public final class RecordCodec {
     private final Map<Class<?>, ComponentsCodec> codecsByRecordType = new HashMap<>();
     private final List<Class<? extends Record>> types;
     private final UnionCodec root = new UnionCodec();
 
+    private final boolean isExtensible;
+    private final Map<Class<?>, Integer> typeIds = new HashMap<>();
+    private final Map<Integer, ValueCodec> codecsByTypeId = new HashMap<>();
+
     public RecordCodec(List<Class<? extends Record>> types) {
+        this(types, false);
+    }
+
+    /**
+     * Returns a codec that stays compatible when types are added or reordered, a record gains an {@link OptionalField}, or a
+     * sealed interface or an enum gains a last variant. A type is identified by its class name without the package. After an
+     * {@link UnknownVariantException}, {@link #decode(ByteBuf)} has skipped the record.
+     */
+    public static RecordCodec createExtensible(List<Class<? extends Record>> types) {
+        RecordCodec codec = new RecordCodec(types, true);
+        types.forEach(codec::assignTypeId);
+        return codec;
+    }
+
+    private RecordCodec(List<Class<? extends Record>> types, boolean isExtensible) {
+        this.isExtensible = isExtensible;
         this.types = List.copyOf(types);
         types.forEach(type -> root.addVariant(type, resolveRecord(type)));
     }
@@ -49,8 +70,23 @@ public final class RecordCodec {
 
     /** Appends {@code value} to {@code output}. */
     public void encode(Record value, ByteBuf output) {
+        if (!isExtensible) {
+            writeRecord(root, value, output);
+            return;
+        }
+        Integer typeId = typeIds.get(value.getClass());
+        if (typeId == null) {
+            throw new IllegalArgumentException(
+                    "type " + value.getClass().getName() + " is not registered with the codec");
+        }
+        int bodyOffset = output.writeInt(typeId).writeInt(0).writerIndex();
+        writeRecord(requireNonNull(codecsByTypeId.get(typeId)), value, output);
+        output.setInt(bodyOffset - Integer.BYTES, output.writerIndex() - bodyOffset);
+    }
+
+    private static void writeRecord(ValueCodec codec, Record value, ByteBuf output) {
         RecordOutput recordOutput = new RecordOutput(output);
-        root.write(recordOutput, value);
+        codec.write(recordOutput, value);
         recordOutput.flush();
     }
 
@@ -68,8 +104,29 @@ public final class RecordCodec {
 
     /** Like {@link #decode(ByteBuffer)}; the result does not refer to {@code input}. */
     public Record decode(ByteBuf input) {
+        if (!isExtensible) {
+            return readRecord(root, input);
+        }
+        if (!input.isReadable(2 * Integer.BYTES)) {
+            throw new MalformedRecordException("record header is truncated");
+        }
+        int typeId = input.readInt();
+        int length = input.readInt();
+        if (length < 0 || length > input.readableBytes()) {
+            throw new MalformedRecordException(
+                    "record length " + length + " is outside [0, " + input.readableBytes() + "]");
+        }
+        ByteBuf body = input.readSlice(length);
+        ValueCodec codec = codecsByTypeId.get(typeId);
+        if (codec == null) {
+            throw new UnknownVariantException("type ID " + typeId + " is unknown");
+        }
+        return readRecord(codec, body);
+    }
+
+    private static Record readRecord(ValueCodec codec, ByteBuf input) {
         RecordInput recordInput = new RecordInput(input);
-        Record value = (Record) requireNonNull(root.read(recordInput));
+        Record value = (Record) requireNonNull(codec.read(recordInput));
         recordInput.finish();
         return value;
     }
@@ -80,10 +137,21 @@ public final class RecordCodec {
         Set<Class<?>> described = new HashSet<>();
         for (int index = 0; index < types.size(); index++) {
             requireNonNull(codecsByRecordType.get(types.get(index)))
-                    .describe(schema.append(index).append(' '), described);
+                    .describe(
+                            schema.append(typeIds.getOrDefault(types.get(index), index))
+                                    .append(' '),
+                            described);
             schema.append('\n');
         }
         return schema.toString();
+    }
+
+    private void assignTypeId(Class<?> type) {
+        int typeId = type.getName().substring(type.getPackageName().length()).hashCode();
+        if (codecsByTypeId.put(typeId, resolveRecord(type)) != null) {
+            throw new IllegalArgumentException("type " + type.getName() + " has the ID of another type; rename it");
+        }
+        typeIds.put(type, typeId);
     }
 
     private ValueCodec resolveType(AnnotatedType type) {
@@ -137,7 +205,7 @@ public final class RecordCodec {
     private ComponentsCodec resolveRecord(Class<?> type) {
         ComponentsCodec codec = codecsByRecordType.get(type);
         if (codec == null) {
-            codec = new ComponentsCodec(type);
+            codec = new ComponentsCodec(type, isExtensible);
             codecsByRecordType.put(type, codec);
             codec.resolveComponents(this::resolveType);
         }

@@ -1,6 +1,7 @@
 package io.orthant.server.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /** Reads what {@link RecordOutput} has written, likewise through an array. Throws {@link MalformedRecordException}. */
 final class RecordInput {
@@ -42,14 +43,18 @@ final class RecordInput {
     }
 
     boolean readBoolean() {
-        return readIndex(2) == 1;
+        byte value = readByte();
+        if (value != 0 && value != 1) {
+            throw new MalformedRecordException("boolean " + value + " is neither 0 nor 1");
+        }
+        return value == 1;
     }
 
     /** Reads a value in {@code [0, bound)}. */
-    int readIndex(int bound) {
+    int readVariantIndex(int bound) {
         long index = readUnsigned();
         if (index < 0 || index >= bound) {
-            throw new MalformedRecordException("index " + index + " is outside [0, " + bound + ")");
+            throw new UnknownVariantException("index " + index + " is outside [0, " + bound + ")");
         }
         return (int) index;
     }
@@ -88,6 +93,19 @@ final class RecordInput {
             source.readBytes(values, windowCount, values.length - windowCount);
         }
         return values;
+    }
+
+    /** Reads a length and that many bytes, as an input that inherits the nesting depth. */
+    RecordInput readNestedInput() {
+        RecordInput nested = new RecordInput(Unpooled.wrappedBuffer(readBytes()));
+        nested.depth = depth;
+        return nested;
+    }
+
+    byte peekByte() {
+        byte value = readByte();
+        position--;
+        return value;
     }
 
     /** Returns the bytes that were read ahead to the source. */

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 
 /** The messages between nodes. */
 public final class WireFormat {
-    /** Nodes connect only to nodes of the same version. Any change to the schema of {@link #CODEC} must raise it. */
+    /** Nodes connect only to nodes of the same version. Raise it for a change that {@link RecordCodec#createExtensible} does not allow. */
     public static final int VERSION = 4;
 
-    public static final RecordCodec CODEC = new RecordCodec(Stream.of(
+    public static final RecordCodec CODEC = RecordCodec.createExtensible(Stream.of(
                     ReplicaMessages.TYPES,
                     PlacementMessages.TYPES,
                     ReadMessages.TYPES,

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.orthant.server.codec.UnknownVariantException;
 import io.orthant.server.transport.Transport.Lane;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -290,8 +291,15 @@ final class Connection extends ByteToMessageDecoder {
         metrics.receivedBytes += body.readableBytes();
         while (body.isReadable()) {
             metrics.receivedMessageCount++;
-            transport.handleMessage(
-                    senderNodeId, peerClusterId, transport.getOptions().codec().decode(body));
+            Record message;
+            try {
+                message = transport.getOptions().codec().decode(body);
+            } catch (UnknownVariantException e) {
+                // The sender has a later version. To it, this message is lost like any other.
+                metrics.unknownMessageCount++;
+                continue;
+            }
+            transport.handleMessage(senderNodeId, peerClusterId, message);
         }
     }
 

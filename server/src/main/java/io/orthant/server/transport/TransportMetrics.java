@@ -13,6 +13,7 @@ final class TransportMetrics {
     long refusedMessageCount;
     long receivedMessageCount;
     long receivedBytes;
+    long unknownMessageCount;
 
     TransportMetrics(MeterRegistry registry, Transport.Lane lane) {
         registerCounter(registry, lane, "sent.messages", metrics -> metrics.sentMessageCount);
@@ -21,6 +22,7 @@ final class TransportMetrics {
         registerCounter(registry, lane, "refused.messages", metrics -> metrics.refusedMessageCount);
         registerCounter(registry, lane, "received.messages", metrics -> metrics.receivedMessageCount);
         registerCounter(registry, lane, "received.bytes", metrics -> metrics.receivedBytes);
+        registerCounter(registry, lane, "unknown.messages", metrics -> metrics.unknownMessageCount);
     }
 
     private void registerCounter(

@@ -44,7 +44,7 @@ class FormatVersionTest {
         Files.writeString(actualFile, codec.describeSchema());
         assertThat(actualFile)
                 .as(
-                        "the %s schema; after a change, raise its version and copy %s to %s",
+                        "the %s schema; raise its version unless docs/architecture.md lists the change as compatible, and copy %s to %s",
                         format, actualFile, SCHEMA_DIRECTORY)
                 .hasSameTextualContentAs(SCHEMA_DIRECTORY.resolve(fileName));
     }

@@ -8,6 +8,7 @@ public final class ReadMessages {
     public static final List<Class<? extends Record>> TYPES = List.of(
             Message.Call.class,
             Message.Reply.class,
+            Message.StallNotice.class,
             Message.Cancel.class,
             Message.Ping.class,
             Message.Pong.class,

@@ -34,7 +34,7 @@ class StalledDelegateTest {
         cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 50L << 20);
         simulation.runFor(Duration.ofSeconds(15));
         simulation.getNetwork().setObserver((_, _, _, message, _) -> {
-            if (message instanceof Message.Reply reply && reply.isStallNotice()) {
+            if (message instanceof Message.StallNotice) {
                 stallNoticeCount++;
             }
         });

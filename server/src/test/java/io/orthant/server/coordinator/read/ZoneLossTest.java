@@ -93,7 +93,7 @@ class ZoneLossTest {
                 delegates.add(new Delegate(receiver, request.role()));
             } else if (message instanceof Message.Ping || message instanceof WriteMessages.LeaderProbe) {
                 probeCountsByNodeId.merge(receiver, 1, Integer::sum);
-            } else if (message instanceof Message.Reply reply && reply.isStallNotice()) {
+            } else if (message instanceof Message.StallNotice) {
                 stallNoticeCount++;
             }
         });

@@ -12,23 +12,10 @@ public sealed interface Message {
         public Reply(long callId, Response response) {
             this(callId, response, null);
         }
-
-        /**
-         * Says that the sender cannot reach the nodes that a call needs, but keeps trying. It has the complement of the call's
-         * ID. No call has a negative one, so version 0.1.0 ignores the notice.
-         */
-        public static Reply createStallNotice(long callId) {
-            return new Reply(~callId, new Response.Refusal());
-        }
-
-        public boolean isStallNotice() {
-            return callId < 0;
-        }
-
-        public long getTargetCallId() {
-            return isStallNotice() ? ~callId : callId;
-        }
     }
+
+    /** Says that the sender cannot reach the nodes that a call needs, but keeps trying. */
+    record StallNotice(long callId) implements Message {}
 
     record Cancel(long callId) implements Message {}
 

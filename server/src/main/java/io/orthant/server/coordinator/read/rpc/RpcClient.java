@@ -104,16 +104,16 @@ public final class RpcClient {
         nextCallId = random.nextLong() >>> 2;
         detector.start();
         transport.register(Message.Reply.class, (sender, reply) -> {
-            detector.recordMessage(sender);
-            PendingCall call = pendingCalls.get(reply.getTargetCallId());
-            if (call == null || !call.nodeId.equals(sender)) {
-                return;
-            }
-            if (reply.isStallNotice()) {
-                call.isStalled = true;
-            } else {
+            PendingCall call = findAnsweredCall(sender, reply.callId());
+            if (call != null) {
                 call.remoteTimes = reply.times();
                 completeCall(reply.callId(), reply.response());
+            }
+        });
+        transport.register(Message.StallNotice.class, (sender, notice) -> {
+            PendingCall call = findAnsweredCall(sender, notice.callId());
+            if (call != null) {
+                call.isStalled = true;
             }
         });
         transport.addDisconnectListener(nodeId -> {
@@ -174,6 +174,12 @@ public final class RpcClient {
             }
             return true;
         });
+    }
+
+    private @Nullable PendingCall findAnsweredCall(String senderNodeId, long callId) {
+        detector.recordMessage(senderNodeId);
+        PendingCall call = pendingCalls.get(callId);
+        return call != null && call.nodeId.equals(senderNodeId) ? call : null;
     }
 
     private void completeCall(long callId, Response response) {

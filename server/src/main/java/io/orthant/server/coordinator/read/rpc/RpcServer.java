@@ -44,8 +44,7 @@ public final class RpcServer {
 
         /** Advises the sender to ask another node too. The call stays open. */
         public void sendStallNotice() {
-            transport.send(
-                    key.senderNodeId(), Transport.Lane.INTERACTIVE, Message.Reply.createStallNotice(key.callId()));
+            transport.send(key.senderNodeId(), Transport.Lane.INTERACTIVE, new Message.StallNotice(key.callId()));
         }
 
         public void respond(Response response) {
