@@ -1,8 +1,8 @@
 package io.orthant.benchmarks.load;
 
 import io.orthant.benchmarks.check.Answer;
-import io.orthant.benchmarks.check.AnswerChecker;
 import io.orthant.benchmarks.check.CheckResult;
+import io.orthant.benchmarks.check.Observations;
 import io.orthant.benchmarks.check.RequestTimes;
 import io.orthant.benchmarks.result.BenchmarkResult;
 import io.orthant.benchmarks.result.LoadSettings;
@@ -18,7 +18,6 @@ import io.orthant.client.OrthantClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One or more measurements on a loaded cluster, and then the check of all their answers. */
@@ -159,13 +157,18 @@ public final class BenchmarkRun {
         return count;
     }
 
-    /** Returns the measurements so far, with a check of no answers. */
+    /** Returns the measurements so far, without observations. */
     public BenchmarkResult getUncheckedResult() {
-        return createResult(CheckResult.EMPTY);
+        return createResult(null);
     }
 
-    /** Checks each client's answers on that client, and the final size of every tag on client 0. */
+    /** Ends the run, and checks the answers of all clients on this one. */
     public BenchmarkResult checkAnswers() throws IOException {
+        return finishRun().checkAnswers();
+    }
+
+    /** Reads the final size of every tag, and returns an unchecked result with the observations of all clients. */
+    public BenchmarkResult finishRun() throws IOException {
         Map<Integer, Long> tagSizes = new HashMap<>();
         if (group.isFirst()) {
             ledger.recordAppliedCount(requestCount);
@@ -176,10 +179,10 @@ public final class BenchmarkRun {
         }
         // Each client widens its intervals by the error of its clock.
         long errorNanos = group.measureClockError();
-        RequestTimes[] ownRequests = updates.getRequestTimes().stream()
+        List<RequestTimes> ownRequests = updates.getRequestTimes().stream()
                 .map(times -> new RequestTimes(
                         times.requestIndex(), times.sentNanos() - errorNanos, times.acknowledgedNanos() + errorNanos))
-                .toArray(RequestTimes[]::new);
+                .toList();
         List<Answer> ownAnswers = answers.stream()
                 .map(answer -> new Answer(
                         answer.query(),
@@ -187,19 +190,20 @@ public final class BenchmarkRun {
                         answer.repliedNanos() + errorNanos,
                         answer.count()))
                 .toList();
-        List<RequestTimes> requests = Stream.concat(
-                        LongStream.range(0, earlierRequestCount).mapToObj(RequestTimes::ofEarlierRun),
-                        group.gatherValues(ownRequests, RequestTimes[].class).stream()
-                                .flatMap(Arrays::stream))
-                .toList();
-        CheckResult own = new AnswerChecker(data, requests).checkAnswers(ownAnswers, tagSizes);
-        CheckResult check =
-                group.gatherValues(own, CheckResult.class).stream().reduce(CheckResult.EMPTY, CheckResult::merge);
-        return createResult(check);
+        Observations own = new Observations(earlierRequestCount, ownRequests, ownAnswers, tagSizes);
+        return createResult(group.gatherValues(own, Observations.class).stream()
+                .reduce(Observations::merge)
+                .orElseThrow());
     }
 
-    private BenchmarkResult createResult(CheckResult check) {
-        return new BenchmarkResult(BenchmarkResult.FORMAT_VERSION, data.getDataset(), measurements, List.of(), check);
+    private BenchmarkResult createResult(@Nullable Observations observations) {
+        return new BenchmarkResult(
+                BenchmarkResult.FORMAT_VERSION,
+                data.getDataset(),
+                measurements,
+                List.of(),
+                CheckResult.EMPTY,
+                observations);
     }
 
     private OpenLoopSender.Request prepareCount(OrthantClient countClient, Query query) {

@@ -83,6 +83,10 @@ public final class TextReport {
     }
 
     public void printCheck(CheckResult check) {
+        if (check.equals(CheckResult.EMPTY)) {
+            printLine("%nno answer is checked");
+            return;
+        }
         printLine(
                 "%nchecked %d answers (%d against one value, mean bound width %.1f) and %d final tag sizes: %d wrong",
                 check.answerCount(),

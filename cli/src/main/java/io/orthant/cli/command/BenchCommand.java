@@ -6,6 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Measure a cluster with the reference workload, and check every answer.",
-        subcommands = {BenchLocalCommand.class, BenchLoadCommand.class, BenchRunCommand.class, BenchReportCommand.class
+        subcommands = {
+            BenchLocalCommand.class,
+            BenchLoadCommand.class,
+            BenchRunCommand.class,
+            BenchCheckCommand.class,
+            BenchReportCommand.class
         })
 public final class BenchCommand {}

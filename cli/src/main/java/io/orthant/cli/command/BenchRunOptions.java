@@ -86,6 +86,11 @@ final class BenchRunOptions {
     @Nullable
     Path outputFile;
 
+    @Option(
+            names = "--defer-check",
+            description = "Leaves the check to 'bench check', which needs no cluster. Requires --output.")
+    boolean defersCheck;
+
     /** Returns the exit code: 1 if an answer was wrong. */
     int runBenchmark(
             OrthantClient client,
@@ -97,6 +102,9 @@ final class BenchRunOptions {
         List<LoadSettings> steps = listSteps(defaultCountsPerSecond);
         if (saturatedKind != null && steps.size() > 1) {
             throw new IllegalArgumentException("--saturate needs one initial rate, but got " + steps.size());
+        }
+        if (defersCheck && outputFile == null) {
+            throw new IllegalArgumentException("--defer-check requires --output");
         }
         PrintWriter firstClientOutput = group.isFirst() ? output : new PrintWriter(Writer.nullWriter());
         TextReport report = new TextReport(firstClientOutput);
@@ -112,12 +120,16 @@ final class BenchRunOptions {
                     SaturationSearch.findSaturationRate(run, steps.getFirst(), saturatedKind, report::printMeasurement);
             firstClientOutput.printf(Locale.ROOT, "%nsaturation: %.0f per second%n", rate);
         }
-        // The check of a large run takes minutes, and the latencies must outlive its failure.
+        // The latencies must outlive a failure of the final listing, and the observations one of the check.
         writeResult(run.getUncheckedResult(), group);
-        BenchmarkResult result = run.checkAnswers();
-        report.printResidentMemory(result);
-        report.printCheck(result.check());
+        BenchmarkResult result = run.finishRun();
         writeResult(result, group);
+        report.printResidentMemory(result);
+        if (group.isFirst() && !defersCheck) {
+            result = result.checkAnswers();
+            writeResult(result, group);
+        }
+        report.printCheck(result.check());
         return result.check().wrongCount() == 0 ? 0 : 1;
     }
 

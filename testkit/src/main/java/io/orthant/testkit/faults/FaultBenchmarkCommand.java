@@ -196,7 +196,8 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                             dataset,
                             measurements,
                             player.getEvents(),
-                            CheckResult.EMPTY)
+                            CheckResult.EMPTY,
+                            null)
                     .writeFile(resultFile);
         }
         boolean areTagsRight = tagOperations == null || tagOperations.checkAnswers(output);

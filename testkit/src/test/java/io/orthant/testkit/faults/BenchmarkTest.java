@@ -38,10 +38,12 @@ class BenchmarkTest {
                     CompletableFuture.supplyAsync(() -> loadAndRun(client, 1, address), Thread.ofPlatform()::start);
             loadAndRun(client, 0, address).writeFile(directory.resolve("result.json"));
 
-            BenchmarkResult result = BenchmarkResult.readFile(directory.resolve("result.json"));
-            assertThat(result.check()).isEqualTo(second.join().check());
+            BenchmarkResult result =
+                    BenchmarkResult.readFile(directory.resolve("result.json")).checkAnswers();
+            assertThat(result.check()).isEqualTo(second.join().checkAnswers().check());
             assertThat(result.check().examples()).isEmpty();
             assertThat(result.check().answerCount()).isGreaterThan(80);
+            assertThat(result.check().checkedTagCount()).isEqualTo(DATASET.tagCount());
             assertThat(result.measurements()
                             .getFirst()
                             .summarize(RequestKind.UPDATE)
@@ -64,7 +66,7 @@ class BenchmarkTest {
             new DatasetLoader(client, group, DATASET).loadDataset(2);
             BenchmarkRun run = new BenchmarkRun(client, group, 1);
             run.measureLoad(SETTINGS);
-            return run.checkAnswers();
+            return run.finishRun();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
