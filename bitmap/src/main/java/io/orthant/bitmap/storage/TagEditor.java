@@ -14,8 +14,11 @@ import java.util.function.Supplier;
 
 /** Adds and removes the rows of a resident tag, given its writable entry. It copies a shared block before the first edit. */
 final class TagEditor {
-    /** For more rows, encoding the tag again is faster than editing it row by row. */
+    /** For more rows, one pass over the tag is faster than editing it row by row. */
     private static final int MAX_SINGLE_EDIT_COUNT = 32;
+
+    /** An update of this fraction of a list pays for encoding it again, which also finds runs. */
+    private static final int ENCODING_DIVISOR = 2;
 
     /** A block that grows gets this fraction of spare capacity. */
     private static final int SPARE_DIVISOR = 32;
@@ -50,7 +53,17 @@ final class TagEditor {
                 && prepareBitset(entry, isAdd ? tileCount : 0, rowCount)) {
             BlockCodec.writeBits(Entries.getHandle(entry), rows.get(), isAdd);
         } else if (rowCount > MAX_SINGLE_EDIT_COUNT) {
-            encodeAgain(entry, rows.get(), isAdd);
+            long handle = Entries.getHandle(entry);
+            int encoding = Blocks.getEncoding(handle);
+            if ((encoding != LIST && encoding != Blocks.ROWS)
+                    || rowCount * ENCODING_DIVISOR > Blocks.getCount(handle)
+                    || (isAdd && !keepsEncoding(handle, rowCount + Entries.TAIL_CAPACITY, tileCount))) {
+                encodeAgain(entry, rows.get(), isAdd);
+            } else if (isAdd) {
+                insertRows(entry, toArray(rows.get(), (int) rowCount));
+            } else {
+                removeRows(entry, toArray(rows.get(), (int) rowCount));
+            }
         } else {
             for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
                 for (int index = 0; index < tile.getCardinality(); index++) {
@@ -73,7 +86,7 @@ final class TagEditor {
         } else if (isAdd) {
             addToTail(entry, row);
         } else {
-            removeFromList(entry, row);
+            removeRows(entry, new int[] {row});
         }
     }
 
@@ -122,20 +135,33 @@ final class TagEditor {
         }
         rows[Entries.TAIL_CAPACITY] = addedRow;
         Arrays.sort(rows);
-        long handle = Entries.getHandle(entry);
-        int encoding = Blocks.getEncoding(handle);
-        int tileCount = Math.max(Blocks.getTileCount(handle), (rows[Entries.TAIL_CAPACITY] >>> TILE_BITS) + 1);
-        if (encoding != BlockCodec.chooseEncoding((long) Blocks.getCount(handle) + rows.length, tileCount)) {
-            encodeAgain(entry, IdSet.of(addedRow).openCursor(), true);
-        } else {
-            insertRows(entry, rows, tileCount);
+        if (keepsEncoding(Entries.getHandle(entry), rows.length, (rows[Entries.TAIL_CAPACITY] >>> TILE_BITS) + 1)) {
+            insertRows(entry, rows);
             Entries.setTailCount(entry, 0);
+        } else {
+            encodeAgain(entry, IdSet.of(addedRow).openCursor(), true);
         }
     }
 
+    private static boolean keepsEncoding(long handle, long addedCount, int tileCount) {
+        return Blocks.getEncoding(handle)
+                == BlockCodec.chooseEncoding(
+                        Blocks.getCount(handle) + addedCount, Math.max(Blocks.getTileCount(handle), tileCount));
+    }
+
+    private static int[] toArray(IdSet.Cursor tiles, int rowCount) {
+        int[] rows = new int[rowCount];
+        int[] count = {0};
+        while (tiles.next()) {
+            tiles.forEachId(row -> rows[count[0]++] = (int) row);
+        }
+        return rows;
+    }
+
     /** Inserts ascending rows into a list from the back, so that each element moves once. */
-    private void insertRows(long entry, int[] rows, int tileCount) {
+    private void insertRows(long entry, int[] rows) {
         long handle = Entries.getHandle(entry);
+        int tileCount = Math.max(Blocks.getTileCount(handle), (rows[rows.length - 1] >>> TILE_BITS) + 1);
         int[] positions = new int[rows.length];
         int newCount = 0;
         for (int row : rows) {
@@ -159,21 +185,41 @@ final class TagEditor {
         }
     }
 
-    /** Removes at once, so that a count can treat the tail as one more operand of a union. */
-    private void removeFromList(long entry, int row) {
-        int tailIndex = Entries.findTailRow(entry, row);
-        if (tailIndex >= 0) {
-            int lastIndex = Entries.getTailCount(entry) - 1;
-            Entries.setTailRow(entry, tailIndex, Entries.getTailRow(entry, lastIndex));
-            Entries.setTailCount(entry, lastIndex);
-        }
-        int position = Blocks.findRow(Entries.getHandle(entry), row);
-        if (position >= 0) {
-            long handle = removeElement(entry, position);
-            if (Blocks.getEncoding(handle) == LIST) {
-                shiftTileStarts(handle, row >>> TILE_BITS, Blocks.getTileCount(handle), -1);
+    /** Removes ascending rows from a list at once, so that a count can treat the tail as one more operand of a union. */
+    private void removeRows(long entry, int[] rows) {
+        for (int index = Entries.getTailCount(entry) - 1; index >= 0; index--) {
+            if (Arrays.binarySearch(rows, Entries.getTailRow(entry, index)) >= 0) {
+                int lastIndex = Entries.getTailCount(entry) - 1;
+                Entries.setTailRow(entry, index, Entries.getTailRow(entry, lastIndex));
+                Entries.setTailCount(entry, lastIndex);
             }
         }
+        long handle = Entries.getHandle(entry);
+        int[] positions = new int[rows.length];
+        int removedCount = 0;
+        for (int row : rows) {
+            rows[removedCount] = row;
+            positions[removedCount] = Blocks.findRow(handle, row);
+            removedCount += positions[removedCount] >= 0 ? 1 : 0;
+        }
+        if (removedCount == 0) {
+            return;
+        }
+        int count = Blocks.getCount(handle);
+        int tileCount = Blocks.getTileCount(handle);
+        handle = resizeBlock(entry, tileCount, count);
+        for (int index = 0; index < removedCount; index++) {
+            boolean isLast = index == removedCount - 1;
+            moveElements(handle, positions[index] + 1, isLast ? count : positions[index + 1], -index - 1);
+            if (Blocks.getEncoding(handle) == LIST) {
+                shiftTileStarts(
+                        handle,
+                        rows[index] >>> TILE_BITS,
+                        isLast ? tileCount : rows[index + 1] >>> TILE_BITS,
+                        -index - 1);
+            }
+        }
+        NativeHeap.setLength(Blocks.getBlock(handle), count - removedCount);
     }
 
     private void editRuns(long entry, int row, boolean isAdd) {
@@ -255,6 +301,10 @@ final class TagEditor {
         }
         int oldCount = Blocks.getCount(old);
         int spareCount = count / SPARE_DIVISOR + (encoding == BITSET ? 0 : Entries.TAIL_CAPACITY + 1);
+        if (encoding != BITSET && count - oldCount > spareCount) {
+            // The next step of such a bulk load would not fit either.
+            spareCount = 0;
+        }
         long handle = Blocks.allocate(heap, encoding, tileCount, count, spareCount);
         for (int tile = 0; encoding == LIST && tile <= tileCount; tile++) {
             Blocks.putInt(handle, tile, tile < Blocks.getTileCount(old) ? Blocks.getInt(old, tile) : oldCount);
