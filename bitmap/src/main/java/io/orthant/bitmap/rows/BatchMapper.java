@@ -5,6 +5,7 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -23,6 +24,9 @@ final class BatchMapper {
     private int searchedCount;
     private int[] lowerBounds = new int[0];
     private int nextSearch;
+
+    /** Whether every searched ID is an integer that gets a row. */
+    private boolean hasAdditionsOnly = true;
 
     BatchMapper(RowDictionary dictionary) {
         this.dictionary = dictionary;
@@ -80,6 +84,9 @@ final class BatchMapper {
 
     private void searchIds(UpdateBatch batch) {
         Set<Long> denseChunks = scanBatch(batch);
+        if (hasAdditionsOnly) {
+            findCrowdedChunks(denseChunks);
+        }
         if (!denseChunks.isEmpty()) {
             dictionary.addDirectTiles(denseChunks);
             scanBatch(batch);
@@ -101,10 +108,39 @@ final class BatchMapper {
                 }
                 if (chunk.getCardinality() <= MAX_BATCHED_CARDINALITY) {
                     collectIds(chunk);
+                    hasAdditionsOnly &= assignsRows(update) && !chunk.hasStrings();
                 }
             }
         }
         return denseChunks;
+    }
+
+    /** Adds the chunks that only all tags together fill, as in a table of dense IDs in random order. */
+    private void findCrowdedChunks(Set<Long> denseChunks) {
+        if (searchedCount < DensityPolicy.MIN_GUESSED_CARDINALITY) {
+            return;
+        }
+        LongSummaryStatistics ids = Arrays.stream(searchedIds, 0, searchedCount).summaryStatistics();
+        long firstChunk = ids.getMin() >>> TileMap.TILE_BITS;
+        long chunkCount = (ids.getMax() >>> TileMap.TILE_BITS) - firstChunk + 1;
+        // Sparse IDs end here, which also bounds the bitsets.
+        if (chunkCount > searchedCount / DensityPolicy.MIN_GUESSED_CARDINALITY) {
+            return;
+        }
+        long[][] words = new long[(int) chunkCount][IdSet.WORD_COUNT];
+        for (int index = 0; index < searchedCount; index++) {
+            long id = searchedIds[index];
+            words[(int) ((id >>> TileMap.TILE_BITS) - firstChunk)][(char) id >>> 6] |= 1L << id;
+        }
+        IdSet.Builder users = new IdSet.Builder();
+        for (int index = 0; index < chunkCount; index++) {
+            users.addChunk(firstChunk + index, words[index]);
+        }
+        for (IdSet.Cursor chunk = users.build().openCursor(); chunk.next(); ) {
+            if (dictionary.isLikelyDense(chunk)) {
+                denseChunks.add(chunk.getChunkIndex());
+            }
+        }
     }
 
     private void collectIds(IdSet.Cursor chunk) {

@@ -11,8 +11,8 @@ final class DensityPolicy {
     /** With more users, listing a chunk's IDs would take the memory of over 17 bitsets, to speed a count by under 4x. */
     private static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS / 4;
 
-    /** If one tag has this many new users in a chunk, all tags together probably fill it. */
-    private static final int MIN_GUESSED_CARDINALITY = 1024;
+    /** If one batch has this many new users in a chunk, later ones probably fill it. */
+    static final int MIN_GUESSED_CARDINALITY = 1024;
 
     /** An appended ID takes up to 21 bytes and a sorted one 8.6, so this share keeps the mean under 12. */
     private static final int USERS_PER_APPENDED_ID = 4;
