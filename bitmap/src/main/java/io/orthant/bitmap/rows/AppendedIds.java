@@ -16,7 +16,7 @@ final class AppendedIds {
 
     final IdColumn column;
 
-    /** Open addressing with linear probing. A slot holds an index plus one, or 0. */
+    /** Open addressing with linear probing. A slot holds 0, or an index plus one below bits of the ID's hash, which spare a probe the cache miss on another ID. */
     private final NativeBuffer slots;
 
     /** The count of the fork that may append to the shared memory. */
@@ -58,16 +58,28 @@ final class AppendedIds {
     /** Returns the last index of an ID, or -1. */
     int findLastIndex(long id, byte[] text) {
         int lastIndex = -1;
-        for (long slot = hashId(id); getCount() > 0; slot++) {
-            int index = Memory.getInt(locateSlot(slot)) - 1;
-            if (index < 0) {
-                break;
-            }
-            if (index < getCount() && column.hasId(index, id, text)) {
+        long hash = hashId(id);
+        for (long slot = hash; getCount() > 0 && Memory.getInt(locateSlot(slot)) != 0; slot++) {
+            int index = readIndex(slot, hash);
+            if (index >= 0 && column.hasId(index, id, text)) {
                 lastIndex = index;
             }
         }
         return lastIndex;
+    }
+
+    /** Loads what finding {@code ids[from, to)} reads, with overlapping cache misses. The result keeps the JIT from removing the loads. */
+    long prefetchIds(long[] ids, int from, int to) {
+        long sum = 0;
+        for (int position = from; position < to && getCount() > 0; position++) {
+            sum += Memory.getInt(locateSlot(hashId(ids[position])));
+        }
+        for (int position = from; position < to && getCount() > 0; position++) {
+            long hash = hashId(ids[position]);
+            int index = Math.max(0, readIndex(hash, hash));
+            sum += column.getId(index) + column.prefetchText(index);
+        }
+        return sum;
     }
 
     void appendId(long id, byte[] text) {
@@ -98,12 +110,24 @@ final class AppendedIds {
             Native.fill(slots.getAddress(), slots.getCapacity(), 0);
         }
         for (int index = isFull ? 0 : fromIndex; index < getCount(); index++) {
-            long slot = hashId(column.getId(index));
+            long hash = hashId(column.getId(index));
+            long slot = hash;
             while (Memory.getInt(locateSlot(slot)) != 0) {
                 slot++;
             }
-            Native.putInt(locateSlot(slot), index + 1);
+            Native.putInt(locateSlot(slot), toFingerprint(hash) | (index + 1));
         }
+    }
+
+    /** Returns the index in a slot if this fork has it and its ID may have {@code hash}, and otherwise -1. */
+    private int readIndex(long slot, long hash) {
+        int index = (Memory.getInt(locateSlot(slot)) ^ toFingerprint(hash)) - 1;
+        return index >= 0 && index < getCount() ? index : -1;
+    }
+
+    /** Returns the bits of a slot that no index needs. */
+    private int toFingerprint(long hash) {
+        return (int) (hash >>> Integer.SIZE) & (int) -(slots.getCapacity() / Integer.BYTES);
     }
 
     private long locateSlot(long slot) {

@@ -5,7 +5,6 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,6 +16,8 @@ final class BatchMapper {
     /** Searches for the IDs of a fuller chunk share their cache lines, and gain nothing from a batch. */
     private static final int MAX_BATCHED_CARDINALITY = 256;
 
+    private static final int PREFETCH_COUNT = 32;
+
     private final RowDictionary dictionary;
 
     private final RowSorter rows = new RowSorter();
@@ -25,8 +26,8 @@ final class BatchMapper {
     private int[] lowerBounds = new int[0];
     private int nextSearch;
 
-    /** Whether every searched ID is an integer that gets a row. */
-    private boolean hasAdditionsOnly = true;
+    @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
+    private long prefetchSink;
 
     BatchMapper(RowDictionary dictionary) {
         this.dictionary = dictionary;
@@ -84,9 +85,6 @@ final class BatchMapper {
 
     private void searchIds(UpdateBatch batch) {
         Set<Long> denseChunks = scanBatch(batch);
-        if (hasAdditionsOnly) {
-            findCrowdedChunks(denseChunks);
-        }
         if (!denseChunks.isEmpty()) {
             dictionary.addDirectTiles(denseChunks);
             scanBatch(batch);
@@ -108,39 +106,10 @@ final class BatchMapper {
                 }
                 if (chunk.getCardinality() <= MAX_BATCHED_CARDINALITY) {
                     collectIds(chunk);
-                    hasAdditionsOnly &= assignsRows(update) && !chunk.hasStrings();
                 }
             }
         }
         return denseChunks;
-    }
-
-    /** Adds the chunks that only all tags together fill, as in a table of dense IDs in random order. */
-    private void findCrowdedChunks(Set<Long> denseChunks) {
-        if (searchedCount < DensityPolicy.MIN_GUESSED_CARDINALITY) {
-            return;
-        }
-        LongSummaryStatistics ids = Arrays.stream(searchedIds, 0, searchedCount).summaryStatistics();
-        long firstChunk = ids.getMin() >>> TileMap.TILE_BITS;
-        long chunkCount = (ids.getMax() >>> TileMap.TILE_BITS) - firstChunk + 1;
-        // Sparse IDs end here, which also bounds the bitsets.
-        if (chunkCount > searchedCount / DensityPolicy.MIN_GUESSED_CARDINALITY) {
-            return;
-        }
-        long[][] words = new long[(int) chunkCount][IdSet.WORD_COUNT];
-        for (int index = 0; index < searchedCount; index++) {
-            long id = searchedIds[index];
-            words[(int) ((id >>> TileMap.TILE_BITS) - firstChunk)][(char) id >>> 6] |= 1L << id;
-        }
-        IdSet.Builder users = new IdSet.Builder();
-        for (int index = 0; index < chunkCount; index++) {
-            users.addChunk(firstChunk + index, words[index]);
-        }
-        for (IdSet.Cursor chunk = users.build().openCursor(); chunk.next(); ) {
-            if (dictionary.isLikelyDense(chunk)) {
-                denseChunks.add(chunk.getChunkIndex());
-            }
-        }
     }
 
     private void collectIds(IdSet.Cursor chunk) {
@@ -161,9 +130,8 @@ final class BatchMapper {
             for (int index = 0; index < chunk.getCardinality(); index++) {
                 long id = chunk.getBaseId() + chunk.getValue(index);
                 byte[] text = chunk.hasStrings() ? strings.get(index).getUtf8() : IdColumn.NO_TEXT;
-                int lowerBound = chunk.getCardinality() <= MAX_BATCHED_CARDINALITY
-                        ? lowerBounds[nextSearch++]
-                        : findLowerBound(id);
+                int lowerBound =
+                        chunk.getCardinality() <= MAX_BATCHED_CARDINALITY ? takeLowerBound() : findLowerBound(id);
                 mapListedId(id, text, lowerBound, assignsRows);
             }
         } else {
@@ -207,6 +175,16 @@ final class BatchMapper {
         } else if (assignsRow) {
             rows.addRow(dictionary.appendRow(id, text));
         }
+    }
+
+    private int takeLowerBound() {
+        if (nextSearch % PREFETCH_COUNT == 0) {
+            prefetchSink += dictionary
+                    .getListedIds()
+                    .appended
+                    .prefetchIds(searchedIds, nextSearch, Math.min(searchedCount, nextSearch + PREFETCH_COUNT));
+        }
+        return lowerBounds[nextSearch++];
     }
 
     private int findLowerBound(long id) {

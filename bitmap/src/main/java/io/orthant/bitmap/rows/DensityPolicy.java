@@ -2,6 +2,9 @@ package io.orthant.bitmap.rows;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Decides which chunks get a direct tile, and when rows are renumbered. No answer depends on it (journal/dense-rows.md). */
 final class DensityPolicy {
@@ -11,14 +14,22 @@ final class DensityPolicy {
     /** With more users, listing a chunk's IDs would take the memory of over 17 bitsets, to speed a count by under 4x. */
     private static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS / 4;
 
-    /** If one batch has this many new users in a chunk, later ones probably fill it. */
-    static final int MIN_GUESSED_CARDINALITY = 1024;
+    /** If one tag has this many new users in a chunk, all tags together probably fill it. */
+    private static final int MIN_GUESSED_CARDINALITY = 1024;
 
     /** An appended ID takes up to 21 bytes and a sorted one 8.6, so this share keeps the mean under 12. */
     private static final int USERS_PER_APPENDED_ID = 4;
 
     /** Fewer appended IDs never justify rewriting a range. */
     private static final int MIN_RENUMBERED_ID_COUNT = 16_384;
+
+    /** Appended IDs show that a chunk is filling once it has about this many. */
+    private static final int MIN_FILLING_CARDINALITY = 64;
+
+    private static final int SAMPLE_STRIDE = 8;
+
+    /** Enough to show all chunks that may be guessed. More IDs are not sampled, which bounds the heap. */
+    private static final int MAX_SAMPLED_ID_COUNT = 4 * MIN_FILLING_CARDINALITY * MAX_GUESSED_TILE_COUNT;
 
     private DensityPolicy() {}
 
@@ -36,8 +47,47 @@ final class DensityPolicy {
         if (!isCandidate || ids.hasStrings()) {
             return false;
         }
-        IdInterval chunk = TileMap.toInterval(ids.getChunkIndex());
-        return 2 * (base.findUpperBound(chunk.lastId()) - base.findLowerBound(chunk.firstId())) < ids.getCardinality();
+        return 2 * countIds(base, ids.getChunkIndex()) < ids.getCardinality();
+    }
+
+    /**
+     * Judges chunks by the appended IDs, each time that their count has doubled. A table of dense IDs in random order fills all
+     * chunks together, so no single update shows it.
+     */
+    static Set<Long> findFillingChunks(ListedIds listed, int previousCount, TileMap tiles) {
+        IdColumn ids = listed.appended.column;
+        int count = ids.getCount();
+        if (ids.hasTexts()
+                || count < MIN_RENUMBERED_ID_COUNT / 2
+                || count > MAX_SAMPLED_ID_COUNT
+                || Integer.highestOneBit(count) <= previousCount) {
+            return Set.of();
+        }
+        long[] samples = IntStream.range(0, count / SAMPLE_STRIDE)
+                .mapToLong(index -> ids.getId(index * SAMPLE_STRIDE) >>> TileMap.TILE_BITS)
+                .sorted()
+                .toArray();
+        Set<Long> chunks = new TreeSet<>();
+        int crowdedCount = 0;
+        for (int start = 0, end = 0; start < samples.length; start = end) {
+            while (end < samples.length && samples[end] == samples[start]) {
+                end++;
+            }
+            if ((end - start) * SAMPLE_STRIDE >= MIN_FILLING_CARDINALITY) {
+                crowdedCount += end - start;
+                if (tiles.findTile(samples[start]) < 0
+                        && countIds(listed.base, samples[start]) < MIN_FILLING_CARDINALITY) {
+                    chunks.add(samples[start]);
+                }
+            }
+        }
+        // A few crowded chunks are bursts of Snowflake IDs.
+        return 2 * crowdedCount > samples.length ? chunks : Set.of();
+    }
+
+    private static int countIds(SortedIds base, long chunkIndex) {
+        IdInterval chunk = TileMap.toInterval(chunkIndex);
+        return base.findUpperBound(chunk.lastId()) - base.findLowerBound(chunk.firstId());
     }
 
     static boolean hasManyAppendedIds(int appendedCount, long userCount) {

@@ -86,7 +86,13 @@ public final class RowDictionary {
      * suppression becomes a {@code DELETE_USERS}.
      */
     public UpdateBatch toRows(UpdateBatch batch, SuppressedRows suppressed) {
-        return new BatchMapper(this).mapBatch(batch, suppressed);
+        int previousCount = listed.appended.getCount();
+        UpdateBatch rows = new BatchMapper(this).mapBatch(batch, suppressed);
+        Set<Long> fillingChunks = DensityPolicy.findFillingChunks(listed, previousCount, tiles);
+        if (!fillingChunks.isEmpty()) {
+            addDirectTiles(fillingChunks);
+        }
+        return rows;
     }
 
     /** Returns the rows that {@code userIds} have, including direct rows without a user. It changes nothing. */
@@ -208,6 +214,10 @@ public final class RowDictionary {
     /** Reports the number of known users. The dictionary cannot tell which direct rows are in use. */
     public void setUserCount(long count) {
         userCount = count;
+    }
+
+    public long getUserCount() {
+        return userCount;
     }
 
     public void addUserCount(long addedCount) {

@@ -115,7 +115,9 @@ class RowDictionaryTest {
                     kind.toIds(IntStream.iterate(first, user -> user < userCount, user -> user + 128)));
         }
         dictionary.setUserCount(userCount);
-        assertThat(dictionary.needsRenumbering()).isTrue();
+        // Dense IDs stop being listed long before their chunks are full.
+        assertThat(dictionary.needsRenumbering()).isEqualTo(kind != IdKind.DENSE);
+        assertThat(dictionary.getByteCount() < 2L * userCount).isEqualTo(kind == IdKind.DENSE);
 
         try (Renumbering renumbering = dictionary.renumber(dictionary.selectRowSet(IdInterval.ALL))) {
             assertThat(renumbering.getDictionary().needsRenumbering()).isFalse();

@@ -51,7 +51,7 @@ class TagEditorTest {
     private void editRandomly(
             TagEditor editor, long entry, RoaringBitmap expected, SplittableRandom random, int spread) {
         RoaringBitmap edited = new RoaringBitmap();
-        for (int count = random.nextInt(10) == 0 ? random.nextInt(1, 60) : 2; count > 0; count--) {
+        for (int count = random.nextInt(10) == 0 ? random.nextInt(1, 200) : 2; count > 0; count--) {
             boolean isNearMember = !expected.isEmpty() && random.nextBoolean();
             edited.add(
                     isNearMember

@@ -77,7 +77,9 @@ final class CheckpointJob {
                     oldFiles.stream().mapToLong(SegmentFile::getByteCount).toArray(),
                     replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()));
         }
-        boolean isPurging = retainedCount == 0 && !isUrgent;
+        boolean isPurging = retainedCount == 0
+                && !isUrgent
+                && (forcesCompaction || !persistence.getCompactionPolicy().isFilling());
         purgeState = isPurging
                 ? new PurgeState(environment.loop().getWallClockMillis(), false)
                 : persistence.getCompactionPolicy().getPurgeState(store);

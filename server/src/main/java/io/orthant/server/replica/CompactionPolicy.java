@@ -35,8 +35,16 @@ final class CompactionPolicy {
     /** Bounds the open files, and the reads that one cold tag takes. */
     private static final int MAX_DELTA_FILE_COUNT = 8;
 
+    /** A range is filling while its users grow by this fraction within {@link #FILLING_MILLIS}. */
+    private static final int FILLING_GROWTH_DIVISOR = 8;
+
+    private static final long FILLING_MILLIS = 5_000;
+
     private final long replayEndIndex;
     private long cleanMillis;
+    private long sampledUserCount = -1;
+    private long growthMillis;
+    private boolean isFilling;
 
     /** @param replayEndIndex the last log entry that may be older than this replica object */
     CompactionPolicy(List<SegmentFile> files, long replayEndIndex) {
@@ -80,7 +88,25 @@ final class CompactionPolicy {
         }
         RowDictionary dictionary = store.getVersion().getDictionary();
         boolean slowsCounts = dictionary.hasRowsOutsideInterval() || dictionary.needsRenumbering();
-        return slowsCounts || waitedMillis >= PURGE_DELAY_MILLIS ? Urgency.DUE : Urgency.NONE;
+        updateFilling(dictionary.getUserCount(), nowMillis);
+        return (slowsCounts && !isFilling) || waitedMillis >= PURGE_DELAY_MILLIS ? Urgency.DUE : Urgency.NONE;
+    }
+
+    /** A renumbering during a load would soon be repeated, and would list the IDs of chunks that are about to be dense. */
+    boolean isFilling() {
+        return isFilling;
+    }
+
+    private void updateFilling(long userCount, long nowMillis) {
+        if (sampledUserCount >= 0 && userCount > sampledUserCount + sampledUserCount / FILLING_GROWTH_DIVISOR) {
+            isFilling = true;
+        } else if (sampledUserCount < 0 || Math.abs(nowMillis - growthMillis) >= FILLING_MILLIS) {
+            isFilling = false;
+        } else {
+            return;
+        }
+        sampledUserCount = userCount;
+        growthMillis = nowMillis;
     }
 
     /** Returns the state for a file that keeps the deleted data of {@code store}. */
