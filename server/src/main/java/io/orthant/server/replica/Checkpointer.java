@@ -21,7 +21,7 @@ final class Checkpointer {
     /** A full or failing disk is retried this often. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final ReplicaHost host;
+    private final ReplicaRegistry host;
     private final Environment environment;
     private final MemoryBudget memory;
     private final int maxRunningCount;
@@ -32,7 +32,7 @@ final class Checkpointer {
     private long nextAttemptNanos;
     private long compactedRangeId;
 
-    Checkpointer(ReplicaHost host, Environment environment, MemoryBudget memory) {
+    Checkpointer(ReplicaRegistry host, Environment environment, MemoryBudget memory) {
         this.host = host;
         this.environment = environment;
         this.memory = memory;

@@ -34,13 +34,13 @@ final class IntegrityChecker {
 
     private record Comparison(long index, Map<Integer, Long> digests) {}
 
-    private final ReplicaHost host;
+    private final ReplicaRegistry host;
     private final Environment environment;
     private final Map<Long, Comparison> comparisons = new HashMap<>();
     private int runningDigestCount;
     private long comparedRangeId;
 
-    IntegrityChecker(ReplicaHost host, Environment environment) {
+    IntegrityChecker(ReplicaRegistry host, Environment environment) {
         this.host = host;
         this.environment = environment;
     }

@@ -30,7 +30,7 @@ final class MemberChange {
     private static final byte[] NO_COMMAND = new byte[0];
 
     private final EventLoop loop;
-    private final Replica replica;
+    private final LeaderTerm term;
     private final Leader leader;
     private final Consumer<String> removalListener;
     private final Queue<Consumer<Outcome>> callbacks = new ArrayDeque<>();
@@ -39,10 +39,10 @@ final class MemberChange {
     private @Nullable String removedNodeId;
 
     /** @param removalListener receives the node of a removed member once the removal is acknowledged */
-    MemberChange(EventLoop loop, Replica replica, Leader leader, Consumer<String> removalListener) {
+    MemberChange(EventLoop loop, LeaderTerm term, Consumer<String> removalListener) {
         this.loop = loop;
-        this.replica = replica;
-        this.leader = leader;
+        this.term = term;
+        leader = term.leader();
         this.removalListener = removalListener;
         requestNanos = loop.getNanoTime();
     }
@@ -61,7 +61,7 @@ final class MemberChange {
         targetNodeIds = new TreeSet<>(nodeIds);
         requestNanos = loop.getNanoTime();
         callbacks.add(callback);
-        replica.scheduleFlush();
+        term.scheduleFlush();
     }
 
     void finish(Outcome outcome) {
@@ -71,7 +71,7 @@ final class MemberChange {
     }
 
     void advance() {
-        Configuration configuration = replica.getRaft().getLog().getLatestConfiguration();
+        Configuration configuration = term.raft().getLog().getLatestConfiguration();
         boolean hasLearner =
                 configuration.getVoterCount() < configuration.members().size();
         if (!isActive() && !hasLearner && removedNodeId == null) {
@@ -81,7 +81,7 @@ final class MemberChange {
         if (isExpired) {
             finish(Outcome.BUSY);
         }
-        if (!replica.canChangeConfiguration(leader)) {
+        if (!term.canChangeConfiguration()) {
             return;
         }
         if (removedNodeId != null) {
@@ -105,7 +105,7 @@ final class MemberChange {
     }
 
     private void removeSurplusVoter(Configuration configuration) {
-        int ownId = replica.getRaft().getReplicaId();
+        int ownId = term.raft().getReplicaId();
         // A failed voter goes first and the leader last.
         Member surplus = configuration.getVoters().stream()
                 .filter(voter -> !targetNodeIds.contains(voter.nodeId()))
@@ -117,7 +117,7 @@ final class MemberChange {
                 leader.transferLeadership(voter.replicaId());
             }
             if (leader.isTransferring()) {
-                replica.scheduleFlush();
+                term.scheduleFlush();
             }
         } else if (hasInSyncQuorum(configuration.withoutMember(surplus))) {
             removeMember(configuration, surplus);
@@ -148,7 +148,7 @@ final class MemberChange {
 
     /** Keeps a move from starting while a voter has yet to reach the last split. */
     private boolean hasEveryLiveVoterCommittedConfiguration(Configuration configuration) {
-        long index = replica.getRaft().getLog().getLatestConfigurationIndex();
+        long index = term.raft().getLog().getLatestConfigurationIndex();
         return configuration.getVoters().stream()
                 .map(Member::replicaId)
                 .allMatch(voterId -> !leader.isLive(voterId) || leader.hasCommitted(voterId, index));
@@ -168,6 +168,6 @@ final class MemberChange {
 
     private void append(Configuration configuration) {
         leader.append(configuration, NO_COMMAND);
-        replica.scheduleFlush();
+        term.scheduleFlush();
     }
 }

@@ -12,12 +12,13 @@ import io.orthant.server.replica.RollbackDetector.MemoryProof;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.wal.WriteAheadLog;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node persists for all its replicas together: the shared log, the segment files and the tombstones. */
@@ -31,7 +32,7 @@ final class NodeStore implements WriteAheadLog.Owner {
     private final WriteAheadLog log;
     private final SegmentFiles segmentFiles;
     private final RollbackDetector rollbackDetector;
-    private final Collection<Replica> replicas;
+    private final Supplier<LongStream> imageFileNumbers;
     private final NavigableMap<Long, Integer> tombstones;
     private final List<SkippedSplit> skippedSplits;
 
@@ -41,13 +42,13 @@ final class NodeStore implements WriteAheadLog.Owner {
     private @Nullable SoleWitness soleWitness;
     private long imageFileNumber;
 
-    /** @param replicas a live view; the caller logs all their images in the same loop task as the first node image */
+    /** @param imageFileNumbers the log file of each replica's image; the caller logs all images in the same loop task as the first node image */
     NodeStore(
             Environment environment,
             SegmentFiles segmentFiles,
-            StoreLoader.StoredNode stored,
-            Collection<Replica> replicas) {
-        this.replicas = replicas;
+            StoredNode stored,
+            Supplier<LongStream> imageFileNumbers) {
+        this.imageFileNumbers = imageFileNumbers;
         nodeId = environment.nodeId();
         NodeImage image = stored.nodeImage();
         tombstones = new TreeMap<>(image == null ? Map.of() : image.tombstones());
@@ -144,11 +145,7 @@ final class NodeStore implements WriteAheadLog.Owner {
 
     @Override
     public long getOldestNeededFile() {
-        long fileNumber = imageFileNumber;
-        for (Replica replica : replicas) {
-            fileNumber = Math.min(fileNumber, replica.getPersistence().getImageFileNumber());
-        }
-        return fileNumber;
+        return imageFileNumbers.get().reduce(imageFileNumber, Math::min);
     }
 
     /** Keeps the records and the files of a replica that is not open, and lets nothing create another replica of its range. */
@@ -169,7 +166,7 @@ final class NodeStore implements WriteAheadLog.Owner {
         preservedReplicas.computeIfPresent(
                 offered.getRangeId(),
                 (_, preserved) -> offered.getGeneration()
-                                > new StoreLoader.StoredReplica(preserved)
+                                > new StoredReplica(preserved)
                                         .log
                                         .getLatestConfiguration()
                                         .generation()
@@ -200,11 +197,10 @@ final class NodeStore implements WriteAheadLog.Owner {
         tombstones.merge(rangeId, isDamaged ? replicaId - 1 : replicaId, Math::max);
     }
 
-    /** Notes the IDs that {@code replica} gives up without having applied the split that {@code newer} reflects. */
-    void recordSkippedSplit(Replica replica, RangeDescriptor newer) {
-        long lastId = replica.getDescriptor().interval().lastId();
-        RaftNode raft = replica.getRaft();
-        StateLoss stateLoss = raft.getStateLossAt(replica.getAppliedIndex() + 1);
+    /** Notes the IDs that a replica at {@code view} gives up without having applied the split that {@code newer} reflects. */
+    void recordSkippedSplit(RaftNode raft, ReadView view, RangeDescriptor newer) {
+        long lastId = view.descriptor().interval().lastId();
+        StateLoss stateLoss = raft.getStateLossAt(view.appliedIndex() + 1);
         if (newer.interval().lastId() < lastId && stateLoss.compareTo(StateLoss.CERTAIN) < 0) {
             SkippedSplit skipped =
                     new SkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());

@@ -34,7 +34,7 @@ final class Proposer {
 
     private final EventLoop loop;
     private final MemoryBudget memory;
-    private final Replica replica;
+    private final LeaderTerm term;
     private final Leader leader;
     private final Queue<Proposal> uncommitted = new ArrayDeque<>();
     private final Queue<Proposal> unapplied = new ArrayDeque<>();
@@ -42,11 +42,11 @@ final class Proposer {
     private long clockNanos;
     private long lastSaveIndex;
 
-    Proposer(EventLoop loop, MemoryBudget memory, Replica replica, Leader leader) {
+    Proposer(EventLoop loop, MemoryBudget memory, LeaderTerm term) {
         this.loop = loop;
         this.memory = memory;
-        this.replica = replica;
-        this.leader = leader;
+        this.term = term;
+        leader = term.leader();
         clockNanos = loop.getNanoTime();
     }
 
@@ -60,10 +60,10 @@ final class Proposer {
                         || write.operation() instanceof Operation.PutMetadata
                         || !write.operation().recordsProducer()
                 ? null
-                : replica.getApplier().checkKnownProducer(write.producerId());
+                : term.applier().checkKnownProducer(write.producerId());
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
-        IdInterval interval = replica.getDescriptor().interval();
+        IdInterval interval = term.getDescriptor().interval();
         if (write.interval().firstId() != interval.firstId() || write.interval().lastId() > interval.lastId()) {
             callback.onOutcome(Outcome.WRONG_RANGE, 0);
         } else if (!leader.hasLiveQuorum()) {
@@ -75,14 +75,14 @@ final class Proposer {
         } else {
             propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
             if (isSave(write.operation())) {
-                lastSaveIndex = replica.getRaft().getLog().getLastIndex();
+                lastSaveIndex = term.raft().getLog().getLastIndex();
             }
         }
     }
 
     void proposeClockAdvanceIfDue() {
         if (loop.getNanoTime() - clockNanos >= CLOCK_PERIOD_NANOS
-                && replica.getApplier().getProducerBytes() > 0
+                && term.applier().getProducerBytes() > 0
                 && !leader.isTransferring()
                 && leader.hasLiveQuorum()) {
             propose(null, new Command.AdvanceClock(takeElapsedMillis()), (_, _) -> {});
@@ -90,8 +90,8 @@ final class Proposer {
     }
 
     void proposeSplit(long atId, boolean isMoving, Consumer<Outcome> callback) {
-        RangeDescriptor descriptor = replica.getDescriptor();
-        Configuration configuration = replica.getRaft().getLog().getLatestConfiguration();
+        RangeDescriptor descriptor = term.getDescriptor();
+        Configuration configuration = term.raft().getLog().getLatestConfiguration();
         // A lagging follower would miss the split and then need a snapshot of each half.
         boolean isSettled = configuration.members().stream()
                 .allMatch(member -> member.isVoter()
@@ -103,7 +103,7 @@ final class Proposer {
         } else if (isMoving
                 || !isSettled
                 || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
-                || !replica.canChangeConfiguration(leader)) {
+                || !term.canChangeConfiguration()) {
             callback.accept(Outcome.BUSY);
         } else {
             propose(
@@ -157,8 +157,8 @@ final class Proposer {
     private boolean tryReserveMemory(Write write) {
         byte[] batch = write.operation().findBatch();
         if (batch != null) {
-            RaftLog log = replica.getRaft().getLog();
-            long unappliedBytes = log.getBytesBetween(replica.getAppliedIndex(), log.getLastIndex());
+            RaftLog log = term.raft().getLog();
+            long unappliedBytes = log.getBytesBetween(term.getAppliedIndex(), log.getLastIndex());
             return unappliedBytes <= memory.getUnappliedLimit() * (batch.length > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
                     && memory.tryReserve(batch.length);
         }
@@ -166,7 +166,7 @@ final class Proposer {
             return true;
         }
         // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
-        return lastSaveIndex <= replica.getAppliedIndex() && memory.tryReserve(1, true);
+        return lastSaveIndex <= term.getAppliedIndex() && memory.tryReserve(1, true);
     }
 
     private static boolean isSave(Operation operation) {
@@ -184,6 +184,6 @@ final class Proposer {
         Proposal proposal = new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), callback);
         uncommitted.add(proposal);
         unapplied.add(proposal);
-        replica.scheduleFlush();
+        term.scheduleFlush();
     }
 }

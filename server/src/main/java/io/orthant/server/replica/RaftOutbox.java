@@ -2,24 +2,35 @@ package io.orthant.server.replica;
 
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
+import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the node of each replica ID in one range, and addresses that range's Raft messages. */
 final class RaftOutbox implements RaftNode.Outbox {
-    private final ReplicaHost host;
-    private final Replica replica;
+    private final int senderId;
+    private final RaftLog log;
+    private final Supplier<RangeDescriptor> appliedDescriptor;
+    private final BiConsumer<String, Envelope> channel;
 
     /** Senders that the applied configuration lacks. */
     private final Map<Integer, String> senderNodeIds = new HashMap<>();
 
-    RaftOutbox(ReplicaHost host, Replica replica) {
-        this.host = host;
-        this.replica = replica;
+    RaftOutbox(
+            int senderId,
+            RaftLog log,
+            Supplier<RangeDescriptor> appliedDescriptor,
+            BiConsumer<String, Envelope> channel) {
+        this.senderId = senderId;
+        this.log = log;
+        this.appliedDescriptor = appliedDescriptor;
+        this.channel = channel;
     }
 
     void recordSender(int replicaId, String nodeId) {
@@ -29,7 +40,7 @@ final class RaftOutbox implements RaftNode.Outbox {
     }
 
     void removeAppliedSenders() {
-        senderNodeIds.keySet().removeIf(senderId -> getAppliedConfiguration().findMember(senderId) != null);
+        senderNodeIds.keySet().removeIf(replicaId -> getAppliedConfiguration().findMember(replicaId) != null);
     }
 
     /** The latest configuration comes last: it may be uncommitted, and drop a live member or misassign an ID. */
@@ -39,7 +50,7 @@ final class RaftOutbox implements RaftNode.Outbox {
         if (applied != null) {
             return applied.nodeId();
         }
-        Member member = replica.getRaft().getLog().getLatestConfiguration().findMember(replicaId);
+        Member member = log.getLatestConfiguration().findMember(replicaId);
         return senderNodeIds.getOrDefault(replicaId, member == null ? null : member.nodeId());
     }
 
@@ -47,12 +58,11 @@ final class RaftOutbox implements RaftNode.Outbox {
     public void send(int recipientId, RaftMessage message) {
         String nodeId = findNodeId(recipientId);
         if (nodeId != null) {
-            int senderId = replica.getRaft().getReplicaId();
-            host.getChannel().send(nodeId, new Envelope(replica.getRangeId(), senderId, recipientId, message));
+            channel.accept(nodeId, new Envelope(appliedDescriptor.get().getRangeId(), senderId, recipientId, message));
         }
     }
 
     private Configuration getAppliedConfiguration() {
-        return replica.getDescriptor().configuration();
+        return appliedDescriptor.get().configuration();
     }
 }

@@ -37,7 +37,7 @@ final class RecoveryController {
     private static final int PEER_CHECK_TICKS = 30;
 
     /** Covers the transfer of a large node's ranges. A later loss is another accident, which nobody has accepted. */
-    private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * ReplicaHost.TICKS_PER_SECOND;
+    private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * Replica.TICKS_PER_SECOND;
 
     /** Takes 3 s, and a leader without a majority steps down in half of that. */
     private static final int STABLE_LEADER_HEARTBEAT_COUNT = 30;
@@ -63,7 +63,7 @@ final class RecoveryController {
 
     /** @param replicas a live view */
     RecoveryController(
-            ReplicaHost host,
+            Replica.Host host,
             Collection<Replica> replicas,
             Supplier<List<String>> clusterNodeIds,
             boolean acceptsDataLoss) {
@@ -216,7 +216,7 @@ final class RecoveryController {
         if (areAllPeersVerified || remainingTicks == 0) {
             callback.run();
         } else {
-            loop.schedule(ReplicaHost.TICK_NANOS, () -> awaitPeers(remainingTicks - 1, callback));
+            loop.schedule(Replica.TICK_NANOS, () -> awaitPeers(remainingTicks - 1, callback));
         }
     }
 

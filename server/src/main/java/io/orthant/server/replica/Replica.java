@@ -17,15 +17,51 @@ import io.orthant.server.transport.Transport;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
 final class Replica implements LocalReplica {
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final int TICKS_PER_SECOND = 20;
+
+    /** What a replica needs from its node. */
+    interface Host {
+        Environment getEnvironment();
+
+        Transport getTransport();
+
+        MemoryBudget getMemory();
+
+        NodeStore getStore();
+
+        RaftChannel getChannel();
+
+        void scheduleFlush(Replica replica);
+
+        void announceChange(Replica replica);
+
+        void compareDigests(Replica replica, long index, RangeState.Result.DigestDue digest);
+
+        /** Returns whether a replica or a tombstone of another range starts inside the bounds of {@code descriptor}. */
+        boolean hasHostedRightHalf(RangeDescriptor descriptor);
+
+        /** After a restart or a snapshot, the right half may exist already, or may have been removed or lost since. */
+        void createRightHalf(Replica parent, long splitIndex, RangeState state);
+
+        /** Deletes a damaged replica; its peers then rebuild it by snapshot. Without peers, it is only closed. */
+        void discardReplica(Replica replica, String reason);
+
+        boolean isWaitingForWitness(Replica replica);
+
+        void handleMessageWhileWaiting(Replica replica, RaftMessage message);
+    }
+
     private record Leadership(Proposer proposer, MemberChange memberChange) {}
 
-    private final ReplicaHost host;
+    private final Host host;
     private final EventLoop loop;
     private final long rangeId;
     private final RaftNode raft;
@@ -47,11 +83,11 @@ final class Replica implements LocalReplica {
     /** Once false it stays so, since bounds only shrink and no snapshot creates a replica inside them. */
     private boolean mayHaveStaleBounds = true;
 
-    Replica(ReplicaHost host, int replicaId, RangeState state, RaftLog log, HardState hardState) {
+    Replica(Host host, int replicaId, RangeState state, RaftLog log, HardState hardState) {
         this.host = host;
         Environment environment = host.getEnvironment();
         loop = environment.loop();
-        viewWaiters = new ViewWaiters(loop, this);
+        viewWaiters = new ViewWaiters(loop, () -> isClosed ? null : getView());
         applier = new Applier(environment, host.getMemory().getDeltaBudget(), state, new Applier.Listener() {
             @Override
             public void onApplied(long index, RangeState.Result result) {
@@ -74,7 +110,11 @@ final class Replica implements LocalReplica {
         rangeId = announcedView.descriptor().getRangeId();
         openedIndex = hardState.commitIndex();
 
-        outbox = new RaftOutbox(host, this);
+        outbox = new RaftOutbox(
+                replicaId,
+                log,
+                this::getDescriptor,
+                (nodeId, envelope) -> host.getChannel().send(nodeId, envelope));
         raft = new RaftNode(replicaId, log, hardState, environment.random(), outbox);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
     }
@@ -125,13 +165,11 @@ final class Replica implements LocalReplica {
     }
 
     boolean isWaitingForWitness() {
-        return host.getRecovery().findAwaitedWitness(this) != null;
+        return host.isWaitingForWitness(this);
     }
 
-    boolean canChangeConfiguration(Leader leader) {
-        return leader.canChangeConfiguration()
-                && getDescriptor().getGeneration()
-                        == raft.getLog().getLatestConfiguration().generation();
+    private LeaderTerm createTerm(Leader leader) {
+        return new LeaderTerm(leader, raft, applier, this::scheduleFlush);
     }
 
     @Override
@@ -264,12 +302,14 @@ final class Replica implements LocalReplica {
             return;
         }
         if (isWaitingForWitness()) {
-            host.getRecovery().handleMessageWhileWaiting(this, envelope.message());
+            host.handleMessageWhileWaiting(this, envelope.message());
             return;
         }
         Configuration configuration = raft.getLog().getLatestConfiguration();
         Leader leader = raft.getLeaderRole();
-        if (leader != null && configuration.hasRemoved(envelope.senderId()) && canChangeConfiguration(leader)) {
+        if (leader != null
+                && configuration.hasRemoved(envelope.senderId())
+                && createTerm(leader).canChangeConfiguration()) {
             sendRemoval(senderNodeId);
             return;
         }
@@ -375,8 +415,8 @@ final class Replica implements LocalReplica {
             leadership = leader == null
                     ? null
                     : new Leadership(
-                            new Proposer(loop, host.getMemory(), this, leader),
-                            new MemberChange(loop, this, leader, this::sendRemoval));
+                            new Proposer(loop, host.getMemory(), createTerm(leader)),
+                            new MemberChange(loop, createTerm(leader), this::sendRemoval));
             if (previous != null) {
                 previous.proposer().close();
                 previous.memberChange().finish(Outcome.NOT_LEADER);

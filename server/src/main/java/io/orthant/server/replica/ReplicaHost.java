@@ -9,6 +9,7 @@ import io.orthant.raft.HardState;
 import io.orthant.raft.Leader;
 import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
+import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
@@ -20,8 +21,6 @@ import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
-import io.orthant.server.replica.StoreLoader.StoredNode;
-import io.orthant.server.replica.StoreLoader.StoredReplica;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
@@ -42,11 +41,9 @@ import org.slf4j.LoggerFactory;
  * Starts, drives, creates and deletes the replicas of a node. A replica comes into being in three ways only: the founding
  * of the cluster, a split of a local replica, or a snapshot. A Raft message never creates one.
  */
-public final class ReplicaHost implements LocalReplicas {
+public final class ReplicaHost implements ReplicaRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
 
-    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    static final int TICKS_PER_SECOND = 20;
     /** Far above the fsync of a busy disk, and within the 2 s for which writes may stall. */
     private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -168,7 +165,7 @@ public final class ReplicaHost implements LocalReplicas {
                 && descriptor.configuration().hasRemoved(replica.getRaft().getReplicaId())
                 && !replica.hasUnfinishedSplit()) {
             LOGGER.debug("Deleting the removed replica of range {}", descriptor.interval());
-            getStore().recordSkippedSplit(replica, descriptor);
+            getStore().recordSkippedSplit(replica.getRaft(), replica.getView(), descriptor);
             deleteReplica(replica, false);
         }
     }
@@ -178,47 +175,56 @@ public final class ReplicaHost implements LocalReplicas {
         changeListeners.add(listener);
     }
 
-    Environment getEnvironment() {
+    @Override
+    public Environment getEnvironment() {
         return environment;
     }
 
-    Transport getTransport() {
+    @Override
+    public Transport getTransport() {
         return transport;
     }
 
-    MemoryBudget getMemory() {
+    @Override
+    public MemoryBudget getMemory() {
         return memory;
     }
 
-    NodeStore getStore() {
+    @Override
+    public NodeStore getStore() {
         return Objects.requireNonNull(store);
     }
 
-    RaftChannel getChannel() {
+    @Override
+    public RaftChannel getChannel() {
         return Objects.requireNonNull(channel);
     }
 
-    void scheduleFlush(Replica replica) {
+    @Override
+    public void scheduleFlush(Replica replica) {
         if (flushQueue.isEmpty() && isStarted) {
             environment.loop().execute(this::flushReplicas);
         }
         flushQueue.add(replica);
     }
 
-    void announceChange(Replica replica) {
+    @Override
+    public void announceChange(Replica replica) {
         changeListeners.forEach(listener -> listener.accept(replica));
     }
 
-    void announceImage(Replica replica) {
+    @Override
+    public void announceImage(Replica replica) {
         snapshotSender.handleNewImage(replica);
     }
 
-    void compareDigests(Replica replica, long index, RangeState.Result.DigestDue digest) {
+    @Override
+    public void compareDigests(Replica replica, long index, RangeState.Result.DigestDue digest) {
         integrityChecker.computeDigest(replica, index, digest);
     }
 
-    /** Returns whether a replica or a tombstone of another range starts inside the bounds of {@code descriptor}. */
-    boolean hasHostedRightHalf(RangeDescriptor descriptor) {
+    @Override
+    public boolean hasHostedRightHalf(RangeDescriptor descriptor) {
         long rangeId = descriptor.getRangeId();
         if (rangeId == RangeDescriptor.SYSTEM_RANGE_ID) {
             return false;
@@ -228,8 +234,8 @@ public final class ReplicaHost implements LocalReplicas {
                 || getStore().hasTombstoneBetween(rangeId, lastRangeId);
     }
 
-    /** After a restart or a snapshot, the right half may exist already, or may have been removed or lost since. */
-    void createRightHalf(Replica parent, long splitIndex, RangeState state) {
+    @Override
+    public void createRightHalf(Replica parent, long splitIndex, RangeState state) {
         RangeImage image = state.createImage();
         long rangeId = image.descriptor().getRangeId();
         if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
@@ -255,8 +261,8 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    /** Deletes a damaged replica; its peers then rebuild it by snapshot. Without peers, it is only closed. */
-    void discardReplica(Replica replica, String reason) {
+    @Override
+    public void discardReplica(Replica replica, String reason) {
         String message = "The replica of range " + replica.getDescriptor().interval() + " is damaged: " + reason;
         if (replica.getRaft()
                 .getLog()
@@ -297,7 +303,12 @@ public final class ReplicaHost implements LocalReplicas {
 
     /** Writes the whole state as the first batch of a new log file, which makes all that was read durable. */
     private void openStore(StoredNode stored) {
-        NodeStore opened = new NodeStore(environment, segmentFiles, stored, replicas.values());
+        NodeStore opened = new NodeStore(
+                environment,
+                segmentFiles,
+                stored,
+                () -> replicas.values().stream()
+                        .mapToLong(replica -> replica.getPersistence().getImageFileNumber()));
         store = opened;
         recordDamage(stored.countDamagedReplicas());
         for (StoredReplica storedReplica : stored.replicas()) {
@@ -353,7 +364,17 @@ public final class ReplicaHost implements LocalReplicas {
         recovery.awaitPeers(this::startReplicas);
     }
 
-    RecoveryController getRecovery() {
+    @Override
+    public boolean isWaitingForWitness(Replica replica) {
+        return getRecovery().findAwaitedWitness(replica) != null;
+    }
+
+    @Override
+    public void handleMessageWhileWaiting(Replica replica, RaftMessage message) {
+        getRecovery().handleMessageWhileWaiting(replica, message);
+    }
+
+    private RecoveryController getRecovery() {
         return Objects.requireNonNull(recovery);
     }
 
@@ -368,7 +389,7 @@ public final class ReplicaHost implements LocalReplicas {
             announceChange(replica);
         }
         environment.loop().execute(this::flushReplicas);
-        environment.loop().repeat(TICK_NANOS, this::tickReplicas);
+        environment.loop().repeat(Replica.TICK_NANOS, this::tickReplicas);
         integrityChecker.start();
         lostRangeReporter.start(environment.loop());
         startTasks.forEach(Runnable::run);
@@ -380,7 +401,7 @@ public final class ReplicaHost implements LocalReplicas {
         if (replicas.values().stream()
                 .anyMatch(replica -> replica.isLeader()
                         && replica.getDescriptor().configuration().getVoterCount() > 1)) {
-            environment.loop().schedule(TICK_NANOS, () -> transferLeaderships(callback));
+            environment.loop().schedule(Replica.TICK_NANOS, () -> transferLeaderships(callback));
         } else {
             callback.run();
         }
@@ -395,7 +416,7 @@ public final class ReplicaHost implements LocalReplicas {
         snapshotSender.tick(replicas.values());
         checkpointer.startCheckpoints();
         evictor.startSweepIfDue(replicas.values());
-        if (tickCount++ % TICKS_PER_SECOND == 0) {
+        if (tickCount++ % Replica.TICKS_PER_SECOND == 0) {
             getRecovery().reportPosition();
             getStore().writePeerPositions();
             blockedReplicaReporter.checkReplicas(replicas.values(), getRecovery());
@@ -461,7 +482,8 @@ public final class ReplicaHost implements LocalReplicas {
         }
     }
 
-    Replica createReplica(int replicaId, RangeState state, long term, StateLoss stateLoss) {
+    @Override
+    public Replica createReplica(int replicaId, RangeState state, long term, StateLoss stateLoss) {
         RangeImage image = state.createImage();
         RaftLog log =
                 new RaftLog(image.index(), image.term(), image.descriptor().configuration());

@@ -5,12 +5,11 @@ import io.orthant.bitmap.segment.InputFile;
 import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.segment.Version1Converter;
 import io.orthant.server.replica.RangeImage.StoredFile;
-import io.orthant.server.replica.StoreLoader.StoredNode;
-import io.orthant.server.replica.StoreLoader.StoredReplica;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.UnreadableFileException;
 import io.orthant.server.runtime.Workers.Priority;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +55,7 @@ final class ReplicaLoader {
                 } catch (CorruptSegmentException | NoSuchFileException | UnreadableFileException e) {
                     replica.damage = e.toString();
                 } catch (IOException e) {
-                    throw StoreLoader.createStartError(e);
+                    throw createStartError(e);
                 }
                 environment.loop().execute(() -> {
                     if (--runningCount == 0) {
@@ -70,6 +69,10 @@ final class ReplicaLoader {
                 });
             });
         }
+    }
+
+    static UncheckedIOException createStartError(IOException cause) {
+        return new UncheckedIOException("cannot open the data directory: " + cause.getMessage(), cause);
     }
 
     private void loadReplica(StoredReplica replica, String convertedName) throws IOException {

@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 
 /** Decides whether a node needs a snapshot, and creates or replaces a replica with one that has been received. */
 final class SnapshotInstaller {
-    private final ReplicaHost host;
+    private final ReplicaRegistry host;
 
-    SnapshotInstaller(ReplicaHost host) {
+    SnapshotInstaller(ReplicaRegistry host) {
         this.host = host;
     }
 
@@ -61,7 +61,7 @@ final class SnapshotInstaller {
         existing.getApplier().runExclusively(_ -> {
             boolean isNeeded = needsSnapshot(offer) && !existing.isClosed();
             if (isNeeded) {
-                host.getStore().recordSkippedSplit(existing, descriptor);
+                host.getStore().recordSkippedSplit(existing.getRaft(), existing.getView(), descriptor);
                 existing.getRaft().restoreSnapshot(image.index(), image.term(), descriptor.configuration());
                 existing.getApplier().replaceState(state);
                 existing.getPersistence().writeImage(image, files);

@@ -34,13 +34,13 @@ final class SnapshotReceiver {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_RETRY_COUNT = 6;
 
-    private final ReplicaHost host;
+    private final ReplicaRegistry host;
     private final SnapshotInstaller installer;
     private final Environment environment;
     private final Map<Long, Transfer> transfers = new TreeMap<>();
     private long nextRequestNanos;
 
-    SnapshotReceiver(ReplicaHost host, Environment environment) {
+    SnapshotReceiver(ReplicaRegistry host, Environment environment) {
         this.host = host;
         installer = new SnapshotInstaller(host);
         this.environment = environment;

@@ -1,9 +1,6 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.raft.HardState;
-import io.orthant.raft.LogWrite;
-import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.LogRecords.NodeImage;
 import io.orthant.server.replica.LogRecords.PeerPositions;
 import io.orthant.server.replica.LogRecords.ReplicaDeletion;
@@ -17,7 +14,6 @@ import io.orthant.server.wal.CorruptLogException;
 import io.orthant.server.wal.LogCondition;
 import io.orthant.server.wal.LogReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,73 +34,6 @@ final class StoreLoader {
 
     static final String ONLY_REPLICA_NOTICE =
             "the range has no other replica, and stays unavailable. Repair the file and restart the node, or restore a backup";
-
-    static final class StoredReplica {
-        final int replicaId;
-        final RangeImage image;
-        final RaftLog log;
-        HardState hardState;
-        /** Null if a file is missing or damaged. */
-        @Nullable
-        RangeState state;
-
-        @Nullable
-        String damage;
-
-        StoredReplica(ReplicaImage stored) {
-            replicaId = stored.replicaId();
-            image = stored.image();
-            log = new RaftLog(image.index(), image.term(), image.descriptor().configuration());
-            hardState = stored.write().hardState();
-            replayWrite(stored.write());
-        }
-
-        boolean isOnlyVoter() {
-            return log.getLatestConfiguration().isOnlyVoter(replicaId);
-        }
-
-        boolean needsRebuild() {
-            return state == null && !isOnlyVoter();
-        }
-
-        void closeStore() {
-            if (state != null) {
-                state.getStore().close();
-            }
-        }
-
-        ReplicaImage toRecord() {
-            long firstIndex = image.index() + 1;
-            return new ReplicaImage(
-                    replicaId,
-                    image,
-                    new LogWrite(
-                            hardState, firstIndex, log.getEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE)));
-        }
-
-        void replayWrite(LogWrite write) {
-            hardState = write.hardState();
-            log.replaceSuffix(write.firstIndex(), write.entries());
-        }
-    }
-
-    /** @param nodeImage null on an empty disk */
-    record StoredNode(
-            LogReader.Content log,
-            @Nullable NodeImage nodeImage,
-            @Nullable SoleWitness soleWitness,
-            Collection<StoredReplica> replicas,
-            boolean isLogQuarantined) {
-        /** A quarantined log counts as one, since it no longer tells how many replicas it held. */
-        long countDamagedReplicas() {
-            return isLogQuarantined
-                    ? 1
-                    : replicas.stream()
-                            .filter(replica ->
-                                    replica.state == null || log.condition().isDamaged())
-                            .count();
-        }
-    }
 
     private interface Step {
         StoredNode run() throws IOException;
@@ -132,17 +61,13 @@ final class StoreLoader {
                                 node, () -> runStep(environment, () -> handleDamage(environment, node), callback)));
     }
 
-    static UncheckedIOException createStartError(IOException cause) {
-        return new UncheckedIOException("cannot open the data directory: " + cause.getMessage(), cause);
-    }
-
     private static void runStep(Environment environment, Step step, Consumer<StoredNode> callback) {
         environment.workers().execute(Priority.BACKGROUND, () -> {
             try {
                 StoredNode node = step.run();
                 environment.loop().execute(() -> callback.accept(node));
             } catch (IOException e) {
-                throw createStartError(e);
+                throw ReplicaLoader.createStartError(e);
             }
         });
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that wait for a replica to apply an index. A callback gets null after a timeout or a close. */
@@ -14,19 +15,19 @@ final class ViewWaiters {
     private record Waiter(long index, long deadlineNanos, Consumer<@Nullable ReadView> callback) {}
 
     private final EventLoop loop;
-    private final Replica replica;
+    private final Supplier<@Nullable ReadView> currentView;
     private List<Waiter> waiters = new ArrayList<>();
 
-    ViewWaiters(EventLoop loop, Replica replica) {
+    /** @param currentView returns null once the replica is closed */
+    ViewWaiters(EventLoop loop, Supplier<@Nullable ReadView> currentView) {
         this.loop = loop;
-        this.replica = replica;
+        this.currentView = currentView;
     }
 
     void awaitIndex(long index, Consumer<@Nullable ReadView> callback) {
-        if (replica.isClosed()) {
-            callback.accept(null);
-        } else if (replica.getAppliedIndex() >= index) {
-            callback.accept(replica.getView());
+        ReadView view = currentView.get();
+        if (view == null || view.appliedIndex() >= index) {
+            callback.accept(view);
         } else {
             waiters.add(new Waiter(index, loop.getNanoTime() + TIMEOUT_NANOS, callback));
         }
@@ -40,10 +41,11 @@ final class ViewWaiters {
         waiters = new ArrayList<>();
         long nowNanos = loop.getNanoTime();
         for (Waiter waiter : checked) {
-            if (replica.isClosed() || nowNanos - waiter.deadlineNanos() > 0) {
+            ReadView view = currentView.get();
+            if (view == null || nowNanos - waiter.deadlineNanos() > 0) {
                 waiter.callback().accept(null);
-            } else if (replica.getAppliedIndex() >= waiter.index()) {
-                waiter.callback().accept(replica.getView());
+            } else if (view.appliedIndex() >= waiter.index()) {
+                waiter.callback().accept(view);
             } else {
                 waiters.add(waiter);
             }

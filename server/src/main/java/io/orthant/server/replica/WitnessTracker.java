@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Tracks a node's <em>witnesses</em>: the nodes that keep echoing its log position, and so could reveal a rollback. */
 final class WitnessTracker {
     /** Nodes that exchange no Raft messages send each other a frame after at most 2 s. */
-    private static final int TIMEOUT_TICKS = 3 * ReplicaHost.TICKS_PER_SECOND;
+    private static final int TIMEOUT_TICKS = 3 * Replica.TICKS_PER_SECOND;
 
     /** By node ID, the tick of the last echo. */
     private final Map<String, Long> echoTicks = new HashMap<>();
