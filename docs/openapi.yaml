@@ -682,6 +682,52 @@ paths:
               schema: { $ref: "#/components/schemas/Principal" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/admin/retention:
+    get:
+      operationId: listRetentionRules
+      tags: [Writes]
+      summary: List the retention rules
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: The rules, sorted by prefix.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules]
+                properties:
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      required: [prefix, max_idle_seconds]
+                      properties:
+                        prefix: { type: string }
+                        max_idle_seconds: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: setRetentionRule
+      tags: [Writes]
+      summary: Set or delete the rule that drops the idle tags of a prefix
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              required: [prefix]
+              properties:
+                prefix: { type: string, minLength: 1 }
+                max_idle_seconds: { type: [integer, "null"], format: int64, minimum: 1, description: Null or absent deletes the rule. }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/admin/tokens:
     get:
       operationId: listTokens

@@ -181,6 +181,13 @@ def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatc
     assert client.drop_prefix("saved") == 0
 
 
+def test_sets_and_deletes_a_retention_rule(client: Client) -> None:
+    client.set_retention("visited:", 7_776_000)
+    assert client.list_retention_rules() == {"visited:": 7_776_000}
+    client.set_retention("visited:", None)
+    assert client.list_retention_rules() == {}
+
+
 def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     name = 'say "\\" OR \u201cx\u201d & y+z'
     first_id = 1 << 40

@@ -319,6 +319,18 @@ class Client:
                 if attempt_count == _MAX_EXPORT_ATTEMPTS:
                     raise
 
+    def set_retention(self, prefix: str, max_idle_seconds: int | None) -> None:
+        """Drop each tag of ``prefix`` that has had no add, save, replace or restore for that long.
+
+        ``None`` deletes the rule.
+        """
+        self._run_command("/v1/admin/retention", prefix=prefix, max_idle_seconds=max_idle_seconds)
+
+    def list_retention_rules(self) -> dict[str, int]:
+        """Return the ``max_idle_seconds`` of every retention rule, by prefix."""
+        response = self._send(Request(Kind.SCAN, "/v1/admin/retention", None, self._timeout))
+        return {rule["prefix"]: rule["max_idle_seconds"] for rule in response["rules"]}
+
     def create_token(self, name: str, *roles: Literal["count", "export", "write", "admin"]) -> str:
         """Return a new API token, which cannot be shown again."""
         return str(self._run_command("/v1/admin/tokens", name=name, roles=roles)["token"])

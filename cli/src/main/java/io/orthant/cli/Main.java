@@ -22,6 +22,7 @@ import io.orthant.cli.command.NodesCommand;
 import io.orthant.cli.command.OverlapCommand;
 import io.orthant.cli.command.RangesCommand;
 import io.orthant.cli.command.RestoreCommand;
+import io.orthant.cli.command.RetentionCommand;
 import io.orthant.cli.command.SaveCommand;
 import io.orthant.cli.command.ServerCommand;
 import io.orthant.cli.command.SplitCommand;
@@ -73,6 +74,7 @@ public final class Main {
             DropCommand.class,
             DeleteUsersCommand.class,
             UnsuppressUsersCommand.class,
+            RetentionCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             InitCommand.class,

@@ -2,6 +2,8 @@ package io.orthant.client;
 
 import io.orthant.client.api.CreatedToken;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.RetentionResponse;
+import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.RevocationResponse;
 import io.orthant.client.api.StopSafety;
 import java.time.Duration;
@@ -72,6 +74,24 @@ public final class AdminClient {
     /** Asks whether every range keeps a majority without the node. */
     public StopSafety checkSafeToStop(String nodeId) {
         return client.get(Bodies.encodeTarget("/v1/admin/safe-to-stop", "node_id", nodeId), StopSafety.class);
+    }
+
+    /** Makes the cluster drop each tag of {@code prefix} that has had no add, save, replace or restore for {@code maxIdle}. */
+    public void setRetention(String prefix, Duration maxIdle) {
+        run("retention", json -> {
+            json.writeStringField("prefix", prefix);
+            // Rounded up, so that no tag is dropped early.
+            json.writeNumberField("max_idle_seconds", maxIdle.toSeconds() + Integer.signum(maxIdle.toNanosPart()));
+        });
+    }
+
+    /** Deletes the rule of exactly this prefix, if there is one. */
+    public void deleteRetention(String prefix) {
+        run("retention", json -> json.writeStringField("prefix", prefix));
+    }
+
+    public List<RetentionRule> listRetentionRules() {
+        return client.get("/v1/admin/retention", RetentionResponse.class).rules();
     }
 
     /** Returns a new token, which cannot be shown again. The roles are count, export, write and admin. */

@@ -48,7 +48,8 @@ public final class CheckpointWriter {
 
     private void writeBase(RowDictionary newDictionary, UnaryOperator<RowSet> mapRows) throws IOException {
         for (TagKey key : checkpoint.listKeys()) {
-            writer.writeRecord(key, TagRecord.ofRows(mapRows.apply(checkpoint.readRows(key))));
+            writer.writeRecord(
+                    key, TagRecord.ofRows(mapRows.apply(checkpoint.readRows(key)), checkpoint.getAddSeconds(key)));
         }
         writer.finishFile(newDictionary, 0, purgeState);
     }
@@ -76,6 +77,9 @@ public final class CheckpointWriter {
             return TagRecord.DROPPED;
         }
         int[] edits = checkpoint.readEdits(key);
-        return edits == null ? TagRecord.ofRows(checkpoint.readRows(key)) : TagRecord.ofEdits(edits);
+        int addSeconds = checkpoint.getAddSeconds(key);
+        return edits == null
+                ? TagRecord.ofRows(checkpoint.readRows(key), addSeconds)
+                : TagRecord.ofEdits(edits, addSeconds);
     }
 }

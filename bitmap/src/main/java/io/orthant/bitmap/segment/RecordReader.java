@@ -17,6 +17,7 @@ final class RecordReader {
     private final VerifiedInput input;
     private byte[] name;
     private int nameLength;
+    private int addSeconds;
 
     /** @param firstName supplies the prefix that the first record shares with its predecessor */
     RecordReader(VerifiedInput input, byte[] firstName) {
@@ -47,18 +48,25 @@ final class RecordReader {
     }
 
     TagRecord readRecord() throws CorruptSegmentException {
-        TagRecord.Kind kind = TagRecord.Kind.fromOrdinal(input.readUnsignedByte());
+        TagRecord.Kind kind = readHeader();
         RowSet rows = kind == TagRecord.Kind.REPLACED ? readRows() : RowSet.EMPTY;
-        return new TagRecord(kind, new StoredTag(rows, readEdits()));
+        return new TagRecord(kind, new StoredTag(rows, readEdits()), addSeconds);
     }
 
     void skipRecord() throws CorruptSegmentException {
-        if (TagRecord.Kind.fromOrdinal(input.readUnsignedByte()) == TagRecord.Kind.REPLACED) {
+        if (readHeader() == TagRecord.Kind.REPLACED) {
             for (int count = input.readLength(); count > 0; count--) {
                 input.skipByteString();
             }
         }
         input.skipByteString();
+    }
+
+    /** Returns the record's kind, and sets {@link #addSeconds}. */
+    private TagRecord.Kind readHeader() throws CorruptSegmentException {
+        int header = input.readUnsignedByte();
+        addSeconds = (header & TagRecord.ADD_SECONDS_FLAG) == 0 ? 0 : (int) input.readVarint();
+        return TagRecord.Kind.fromOrdinal(header & ~TagRecord.ADD_SECONDS_FLAG);
     }
 
     /** Verifies all parts. The result reads those of a large tag again, and throws {@link UncheckedIOException} on damage. */

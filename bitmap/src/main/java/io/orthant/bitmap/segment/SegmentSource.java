@@ -47,6 +47,7 @@ public final class SegmentSource implements TagSource {
                 } else {
                     loader.addColdTag(key);
                 }
+                loader.setAddSeconds(key, tagRecord.addSeconds());
             });
         } catch (IOException e) {
             loader.abort();
@@ -57,7 +58,7 @@ public final class SegmentSource implements TagSource {
 
     @Override
     public StoredTag readTag(TagKey key) {
-        TagRecord merged = TagRecord.ofEdits(TagRecord.NO_EDITS);
+        TagRecord merged = TagRecord.ofEdits(TagRecord.NO_EDITS, 0);
         try {
             for (int index = files.size() - 1; index >= 0 && merged.kind() == TagRecord.Kind.EDITED; index--) {
                 TagRecord earlier = files.get(index).findRecord(key);

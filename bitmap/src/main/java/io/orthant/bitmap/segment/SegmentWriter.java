@@ -43,7 +43,10 @@ final class SegmentWriter {
         previousName = name;
         output.writeVarint(prefixLength);
         output.writeByteString(Arrays.copyOfRange(name, prefixLength, name.length));
-        output.write(tagRecord.kind().ordinal());
+        output.write(tagRecord.kind().ordinal() | (tagRecord.addSeconds() == 0 ? 0 : TagRecord.ADD_SECONDS_FLAG));
+        if (tagRecord.addSeconds() != 0) {
+            output.writeVarint(tagRecord.addSeconds());
+        }
         if (tagRecord.kind() == TagRecord.Kind.REPLACED) {
             output.writeVarint(tagRecord.content().rows().getPartCount());
             for (IdSet part : tagRecord.content().rows()) {

@@ -4,8 +4,12 @@ import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.StoredTag;
 import java.util.Arrays;
 
-/** What one file, or several consecutive ones, say about a tag. */
-record TagRecord(Kind kind, StoredTag content) {
+/**
+ * What one file, or several consecutive ones, say about a tag.
+ *
+ * @param addSeconds the range's clock at the tag's last add or replace
+ */
+record TagRecord(Kind kind, StoredTag content, int addSeconds) {
     /** The ordinals are part of the file formats 1 and 2. */
     enum Kind {
         /** The tag exists, and the edits apply to its members in the earlier files. */
@@ -22,15 +26,18 @@ record TagRecord(Kind kind, StoredTag content) {
         }
     }
 
-    static final int[] NO_EDITS = {};
-    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, NO_EDITS));
+    /** Set in the byte of the kind if {@code addSeconds} follows; otherwise that is 0. */
+    static final int ADD_SECONDS_FLAG = 0x80;
 
-    static TagRecord ofRows(RowSet rows) {
-        return new TagRecord(Kind.REPLACED, new StoredTag(rows, NO_EDITS));
+    static final int[] NO_EDITS = {};
+    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, NO_EDITS), 0);
+
+    static TagRecord ofRows(RowSet rows, int addSeconds) {
+        return new TagRecord(Kind.REPLACED, new StoredTag(rows, NO_EDITS), addSeconds);
     }
 
-    static TagRecord ofEdits(int[] edits) {
-        return new TagRecord(Kind.EDITED, new StoredTag(RowSet.EMPTY, edits));
+    static TagRecord ofEdits(int[] edits, int addSeconds) {
+        return new TagRecord(Kind.EDITED, new StoredTag(RowSet.EMPTY, edits), addSeconds);
     }
 
     /** Returns the effect of this record followed by {@code later}. No other code interprets the order of files. */
@@ -41,6 +48,7 @@ record TagRecord(Kind kind, StoredTag content) {
         int[] laterEdits = later.content.edits();
         int[] edits = Arrays.copyOf(content.edits(), content.edits().length + laterEdits.length);
         System.arraycopy(laterEdits, 0, edits, content.edits().length, laterEdits.length);
-        return new TagRecord(kind == Kind.EDITED ? kind : Kind.REPLACED, new StoredTag(content.rows(), edits));
+        return new TagRecord(
+                kind == Kind.EDITED ? kind : Kind.REPLACED, new StoredTag(content.rows(), edits), later.addSeconds);
     }
 }

@@ -40,9 +40,15 @@ public final class Version1Converter implements AutoCloseable {
         files.add(new Version1File(name, input, interval));
     }
 
-    /** Holds the whole range in {@code heap} meanwhile. The result has no deleted user and no dropped tag. */
-    public void writeBaseFile(NativeHeap heap, long nowMillis, WritableByteChannel channel) throws IOException {
+    /**
+     * Holds the whole range in {@code heap} meanwhile. The result has no deleted user and no dropped tag.
+     *
+     * @param clockMillis the range's clock, which counts as the time of each tag's last add, since format 1 has none
+     */
+    public void writeBaseFile(NativeHeap heap, long nowMillis, long clockMillis, WritableByteChannel channel)
+            throws IOException {
         try (RangeStore store = RangeStore.create(heap, interval)) {
+            store.setClockMillis(clockMillis);
             copyTags(store);
             Checkpoint checkpoint =
                     store.beginCheckpoint(store.getVersion().getDictionary().needsRenumbering());

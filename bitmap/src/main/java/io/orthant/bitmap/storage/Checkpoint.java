@@ -59,6 +59,11 @@ public final class Checkpoint {
                 index -> keys.stream().map(key -> readRows(key).readPart(index)).reduce(IdSet.EMPTY, IdSets::unite));
     }
 
+    /** Returns the range's clock at the last add or replace of a listed tag. */
+    public int getAddSeconds(TagKey key) {
+        return Entries.getAddSeconds(version.getContent().directory.findEntry(key));
+    }
+
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
     public RowSet readRows(TagKey key) {
         return version.getContent().readRows(key);

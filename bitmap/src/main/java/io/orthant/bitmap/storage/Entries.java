@@ -12,9 +12,14 @@ final class Entries {
     static final int BYTES = Blocks.CACHE_LINE_BYTES;
 
     private static final int EDIT_POSITION = 8;
+
+    /** 48 bits, which last nine years at a million edits per second. Positions restart with each load of a store. */
     private static final int REWRITE_POSITION = 16;
-    private static final int TAIL_COUNT = 24;
-    private static final int IS_ACCESSED = 25;
+
+    private static final long REWRITE_POSITION_MASK = (1L << 48) - 1;
+    private static final int TAIL_COUNT = 22;
+    private static final int IS_ACCESSED = 23;
+    private static final int ADD_SECONDS = 24;
     private static final int TAIL = 28;
 
     static final int TAIL_CAPACITY = (BYTES - TAIL) / Integer.BYTES;
@@ -48,11 +53,21 @@ final class Entries {
 
     /** Returns the position of the last change that the log does not describe, so that the tag must be saved whole. */
     static long getRewritePosition(long entry) {
-        return Memory.getLong(entry + REWRITE_POSITION);
+        return Memory.getLong(entry + REWRITE_POSITION) & REWRITE_POSITION_MASK;
     }
 
     static void setRewritePosition(long entry, long position) {
-        Memory.putLong(entry + REWRITE_POSITION, position);
+        Native.putInt(entry + REWRITE_POSITION, (int) position);
+        Native.putChar(entry + REWRITE_POSITION + Integer.BYTES, (char) (position >>> Integer.SIZE));
+    }
+
+    /** Returns the range's clock, rounded up, when the tag was last added to or replaced. */
+    static int getAddSeconds(long entry) {
+        return Memory.getInt(entry + ADD_SECONDS);
+    }
+
+    static void setAddSeconds(long entry, int addSeconds) {
+        Native.putInt(entry + ADD_SECONDS, addSeconds);
     }
 
     static boolean isAccessed(long entry) {

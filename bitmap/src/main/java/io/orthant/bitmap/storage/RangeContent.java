@@ -51,6 +51,9 @@ final class RangeContent {
     /** The fraction of the known users that splits have left here since the rows were numbered. */
     double visibleShare = 1;
 
+    /** The range's clock during the current change, rounded up. */
+    int clockSeconds;
+
     /** Takes over {@code dictionary}. */
     RangeContent(NativeHeap heap, IdInterval interval, RowDictionary dictionary) {
         this.heap = heap;

@@ -28,6 +28,7 @@ public final class RangeStore implements AutoCloseable {
     private final List<Consumer<RangeContent>> changesToReplay = new ArrayList<>();
 
     private long replayBytes;
+    private long clockMillis;
     private RangeContent content;
     private RangeVersion version;
     private @Nullable Checkpoint runningCheckpoint;
@@ -49,6 +50,18 @@ public final class RangeStore implements AutoCloseable {
     /** Returns the current version without a reference: unless the caller retains it, the next change invalidates it. */
     public RangeVersion getVersion() {
         return version;
+    }
+
+    /** Sets the range's clock, with which later changes stamp the tags that they add to or replace. */
+    public void setClockMillis(long clockMillis) {
+        this.clockMillis = clockMillis;
+    }
+
+    /** Returns how many of {@code tags} exist and were added to or replaced less than {@code maxIdleSeconds} ago. */
+    public long countActiveTags(TagSet tags, long maxIdleSeconds) {
+        return content.listKeys(tags, UnaryOperator.identity()).stream()
+                .filter(key -> version.getIdleSeconds(key, clockMillis) < maxIdleSeconds)
+                .count();
     }
 
     /** Applies a batch whose IDs lie inside the range. */
@@ -250,7 +263,12 @@ public final class RangeStore implements AutoCloseable {
     }
 
     /** Applies a logical change, which must be stated in IDs so that it can be repeated on other row numbers. */
-    private void applyChange(long retainedBytes, Consumer<RangeContent> change) {
+    private void applyChange(long retainedBytes, Consumer<RangeContent> edit) {
+        int clockSeconds = Math.toIntExact(Math.ceilDiv(clockMillis, 1000));
+        Consumer<RangeContent> change = target -> {
+            target.clockSeconds = clockSeconds;
+            edit.accept(target);
+        };
         if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
             changesToReplay.add(change);
             replayBytes += retainedBytes;
@@ -300,6 +318,10 @@ public final class RangeStore implements AutoCloseable {
                 keys.add(key);
                 Entries.setHandle(content.directory.provideEntry(key), Blocks.COLD);
             }
+        }
+
+        public void setAddSeconds(TagKey key, int addSeconds) {
+            Entries.setAddSeconds(content.directory.provideEntry(key), addSeconds);
         }
 
         /** Hides the users outside the interval, and returns the store. */

@@ -98,6 +98,14 @@ public final class RangeVersion {
         return getContent().hasTag(key);
     }
 
+    /** Returns the whole seconds from the last add or replace of an existing tag to {@code clockMillis}, or one less. */
+    public long getIdleSeconds(TagKey key, long clockMillis) {
+        return Math.max(
+                0,
+                clockMillis / 1000
+                        - Entries.getAddSeconds(getContent().directory.findEntry(key)));
+    }
+
     public boolean hasTagWithPrefix(String prefix) {
         return streamTags(prefix, null).findFirst().isPresent();
     }

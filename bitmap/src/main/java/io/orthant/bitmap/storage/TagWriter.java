@@ -17,6 +17,9 @@ final class TagWriter {
     /** An update is not logged if saving the tag whole takes at most this many bytes per updated row. */
     private static final int MAX_REWRITE_BYTES_PER_EDIT = 64;
 
+    /** The removal of a row that no dictionary assigns. */
+    private static final int NO_OP_EDIT = ~Integer.MAX_VALUE;
+
     private final RangeContent content;
     private final TagDirectory directory;
     private final TagEditor editor;
@@ -40,6 +43,13 @@ final class TagWriter {
             tileCount = (int) tile.getChunkIndex() + 1;
         }
         content.unsavedPairCount += isAdd ? rowCount : -rowCount;
+        if (isAdd) {
+            Entries.setAddSeconds(entry, content.clockSeconds);
+            if (rowCount == 0 && !isRewritePending(entry)) {
+                // A checkpoint saves the time only of a tag with an edit.
+                logEdit(entry, NO_OP_EDIT);
+            }
+        }
         if (rowCount > MAX_COLD_EDIT_COUNT) {
             loadTag(key, entry);
         }
@@ -59,6 +69,7 @@ final class TagWriter {
     void replaceTag(TagKey key, RowSet rows) {
         long entry = provideTag(key);
         editor.replaceRows(entry, rows);
+        Entries.setAddSeconds(entry, content.clockSeconds);
         markRewritten(entry);
     }
 

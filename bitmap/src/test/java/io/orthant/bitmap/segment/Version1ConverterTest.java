@@ -67,7 +67,7 @@ class Version1ConverterTest {
 
     private RangeStore loadConversion(Version1Converter converter, IdInterval interval) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        converter.writeBaseFile(heap, 0, Channels.newChannel(output));
+        converter.writeBaseFile(heap, 0, 0, Channels.newChannel(output));
         SegmentFile file = SegmentFile.open("converted", new ByteArrayFile(output.toByteArray()));
         return new SegmentSource(List.of(file), _ -> {}).loadStore(heap, interval);
     }

@@ -62,6 +62,7 @@ class RandomHistoryTest {
     private RangeStore store;
     private ReferenceModel model;
     private Checkpoint checkpoint;
+    private long clockSeconds;
 
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void matchesReferenceModel(@ForAll long seed) throws IOException {
@@ -81,6 +82,7 @@ class RandomHistoryTest {
             if (!otherHalves.isEmpty() && random.nextInt(6) == 0) {
                 switchHalf(otherHalves.remove());
             }
+            store.setClockMillis(1000 * ++clockSeconds);
             switch (random.nextInt(20)) {
                 case 0, 1, 2, 3, 4, 5 -> advanceCheckpoint();
                 case 6 -> splitRange();
@@ -124,6 +126,9 @@ class RandomHistoryTest {
             long[] ids = kind == Kind.CLEAR || kind == Kind.DROP ? new long[0] : generateIds(tag);
             batch.append(kind, tag, IdSet.of(ids));
             model.apply(kind, tag, ids);
+            if (kind == Kind.ADD || kind == Kind.CLEAR) {
+                model.addSecondsByTag.put(tag, clockSeconds);
+            }
         }
         store.apply(batch.build());
     }
@@ -160,15 +165,23 @@ class RandomHistoryTest {
             store.abortCheckpoint(checkpoint);
         } else {
             long expectedDigest = checkpoint.getVersion().computeDigest();
+            List<Long> expectedIdleSeconds = listIdleSeconds(checkpoint.getVersion());
             int retainedCount = random.nextInt(SegmentSource.listFiles(store).size() + 1);
             SegmentSource source =
                     Stores.finishCheckpoint(store, checkpoint, checkpoint.isRenumbering() ? 0 : retainedCount);
             try (RangeStore reopened =
                     source.loadStore(heap, checkpoint.getVersion().getInterval())) {
                 assertThat(reopened.getVersion().computeDigest()).isEqualTo(expectedDigest);
+                assertThat(listIdleSeconds(reopened.getVersion())).isEqualTo(expectedIdleSeconds);
             }
         }
         checkpoint = null;
+    }
+
+    private List<Long> listIdleSeconds(RangeVersion version) {
+        return version.streamTags("", null)
+                .map(key -> version.getIdleSeconds(key, 1000 * clockSeconds))
+                .toList();
     }
 
     private void splitRange() {
@@ -204,6 +217,7 @@ class RandomHistoryTest {
         String tag = pick(TAGS);
         Expression expression = generateExpression(2);
         model.tags.put(tag, model.evaluate(expression));
+        model.addSecondsByTag.put(tag, clockSeconds);
         assertThat(store.saveTag(tag, Plan.compile(expression)))
                 .isEqualTo(model.getMembers(tag).getLongCardinality());
     }
@@ -220,6 +234,8 @@ class RandomHistoryTest {
                     .isEqualTo(IdSet.of(members));
             if (version.hasTag(tag)) {
                 Stores.apply(rebuilt, Kind.ADD, tag, members);
+                assertThat(version.getIdleSeconds(TagKey.of(tag), 1000 * clockSeconds))
+                        .isEqualTo(clockSeconds - expected.addSecondsByTag.get(tag));
             }
         }
         Stores.apply(rebuilt, Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, expected.knownUsers.toArray());

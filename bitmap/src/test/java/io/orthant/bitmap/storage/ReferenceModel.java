@@ -5,7 +5,9 @@ import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.UpdateBatch;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 /** The tags of a range as library bitmaps, with every operation written the obvious way. */
 final class ReferenceModel {
     final NavigableMap<String, Roaring64NavigableMap> tags = new TreeMap<>(TagNames.ORDER);
+    final Map<String, Long> addSecondsByTag = new HashMap<>();
     Roaring64NavigableMap knownUsers = new Roaring64NavigableMap();
     Roaring64NavigableMap suppressedUsers = new Roaring64NavigableMap();
 
@@ -21,6 +24,7 @@ final class ReferenceModel {
     ReferenceModel slice(IdInterval interval) {
         ReferenceModel copy = new ReferenceModel();
         tags.forEach((tag, members) -> copy.tags.put(tag, clip(members, interval)));
+        copy.addSecondsByTag.putAll(addSecondsByTag);
         copy.knownUsers = clip(knownUsers, interval);
         copy.suppressedUsers = clip(suppressedUsers, interval);
         return copy;

@@ -15,11 +15,13 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.http.endpoint.BackupEndpoints;
 import io.orthant.server.http.endpoint.ClusterEndpoints;
 import io.orthant.server.http.endpoint.ConsoleEndpoints;
 import io.orthant.server.http.endpoint.MonitoringEndpoints;
 import io.orthant.server.http.endpoint.QueryEndpoints;
+import io.orthant.server.http.endpoint.RetentionEndpoints;
 import io.orthant.server.http.endpoint.TokenEndpoints;
 import io.orthant.server.http.endpoint.WriteEndpoints;
 import io.orthant.server.http.exchange.AccessControl;
@@ -112,6 +114,7 @@ public final class HttpServer implements AutoCloseable {
                         new ClusterEndpoints(services.view(), services.admin()).listEndpoints(),
                         new TokenEndpoints(services.tokens()).listEndpoints(),
                         BackupEndpoints.listEndpoints(services.backups()),
+                        RetentionEndpoints.listEndpoints(new RetentionRules(services.view(), services.admin())),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)

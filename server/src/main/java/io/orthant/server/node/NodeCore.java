@@ -2,6 +2,8 @@ package io.orthant.server.node;
 
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.retention.RetentionEnforcer;
+import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
@@ -38,6 +40,7 @@ public final class NodeCore {
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
+    private final RetentionEnforcer retention;
 
     public NodeCore(Environment environment, Transport transport, Options options) {
         replicas = new ReplicaHost(environment, transport, options.acceptsDataLoss());
@@ -56,6 +59,8 @@ public final class NodeCore {
             writes = new WriteCoordinator(environment, transport, replicas, view);
         }
         tagOperations = new TagCoordinator(environment, replicas, queries, writes);
+        retention = new RetentionEnforcer(
+                environment, replicas, new RetentionRules(view, placement.getAdmin()), queries, tagOperations);
     }
 
     /** Only the event loop may call it. */
@@ -67,6 +72,7 @@ public final class NodeCore {
         queries.start();
         writes.start();
         tagOperations.start();
+        retention.start();
     }
 
     /** Prepares a stop, and runs {@code callback} once other nodes lead. Only the event loop may call it. */

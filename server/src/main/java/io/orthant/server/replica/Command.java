@@ -26,6 +26,6 @@ public sealed interface Command {
     /** Each replica computes a digest of its content at this index and sends it to the others. */
     record CompareDigests() implements Command {}
 
-    /** Lets producers expire without a write; {@code elapsedMillis} is as in {@link ApplyWrite}. */
+    /** Lets producers and tags expire without a write; {@code elapsedMillis} is as in {@link ApplyWrite}. */
     record AdvanceClock(long elapsedMillis) implements Command {}
 }

@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The proposals of one leadership term, from their admission to their acknowledgement. */
 final class Proposer {
-    /** Producers also expire in a range without writes, or one that refuses them; this is small against their retention. */
-    private static final long CLOCK_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
+    /** A range without writes advances its clock this often. An election loses up to as much, and tags expire as much later. */
+    private static final long CLOCK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A longer step means that the node was paused or without a quorum, or that its monotonic clock jumped. It counts as 0. */
+    private static final long MAX_CLOCK_STEP_MILLIS = 2 * TimeUnit.NANOSECONDS.toMillis(CLOCK_PERIOD_NANOS);
 
     private static final class Proposal {
         final long index;
@@ -82,7 +85,7 @@ final class Proposer {
 
     void proposeClockAdvanceIfDue() {
         if (loop.getNanoTime() - clockNanos >= CLOCK_PERIOD_NANOS
-                && term.applier().getProducerBytes() > 0
+                && !term.getDescriptor().interval().isEmpty()
                 && !leader.isTransferring()
                 && leader.hasLiveQuorum()) {
             propose(null, new Command.AdvanceClock(takeElapsedMillis()), (_, _) -> {});
@@ -177,7 +180,7 @@ final class Proposer {
     private long takeElapsedMillis() {
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - clockNanos);
         clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
-        return elapsedMillis;
+        return elapsedMillis <= MAX_CLOCK_STEP_MILLIS ? elapsedMillis : 0;
     }
 
     private void propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {

@@ -9,7 +9,7 @@ import java.util.Map;
  * A range's replicated state at one applied index: the unit of checkpoints and snapshots.
  *
  * @param term that of the entry at {@code index}
- * @param clockMillis the range's own clock, by which producers expire
+ * @param clockMillis the range's own clock, by which producers and tags expire
  */
 public record RangeImage(
         long index,

@@ -103,7 +103,14 @@ final class RangeState {
 
     ReadView createView() {
         return new ReadView(
-                descriptor, index, 0, store.getVersion(), metadata, stager.getVersions(), registrar.getRegistry());
+                descriptor,
+                index,
+                0,
+                store.getVersion(),
+                metadata,
+                stager.getVersions(),
+                registrar.getRegistry(),
+                producers.getClockMillis());
     }
 
     /** Returns the image without files, which a checkpoint of the store adds. */
@@ -133,6 +140,7 @@ final class RangeState {
     private Result applyWrite(Command.ApplyWrite command) {
         Write write = command.write();
         producers.advanceClock(command.elapsedMillis());
+        store.setClockMillis(producers.getClockMillis());
         // A split may have entered the log after the leader checked the bounds.
         if (!write.interval().equals(descriptor.interval())) {
             return new Result.Completed(Outcome.WRONG_RANGE, 0);

@@ -17,6 +17,7 @@ import java.util.Map;
  * @param leaderTerm the term that the replica leads, if it has applied an entry of that term; otherwise 0
  * @param metadata empty except in the system range
  * @param tagRegistry empty except in the first range
+ * @param clockMillis see {@link RangeImage}
  */
 public record ReadView(
         RangeDescriptor descriptor,
@@ -25,7 +26,8 @@ public record ReadView(
         RangeVersion data,
         Map<String, String> metadata,
         TagVersions tagVersions,
-        TagOperationRegistry tagRegistry) {
+        TagOperationRegistry tagRegistry,
+        long clockMillis) {
 
     /**
      * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. It copies
@@ -41,14 +43,16 @@ public record ReadView(
             }
         }
         RangeVersion switched = switches.isEmpty() ? data.retain() : data.withSwitchedTags(switches);
-        return new ReadView(descriptor, appliedIndex, leaderTerm, switched, metadata, versions, tagRegistry);
+        return new ReadView(
+                descriptor, appliedIndex, leaderTerm, switched, metadata, versions, tagRegistry, clockMillis);
     }
 
     public ReadView withData(RangeVersion newData) {
-        return new ReadView(descriptor, appliedIndex, leaderTerm, newData, metadata, tagVersions, tagRegistry);
+        return new ReadView(
+                descriptor, appliedIndex, leaderTerm, newData, metadata, tagVersions, tagRegistry, clockMillis);
     }
 
     ReadView withLeaderTerm(long term) {
-        return new ReadView(descriptor, appliedIndex, term, data, metadata, tagVersions, tagRegistry);
+        return new ReadView(descriptor, appliedIndex, term, data, metadata, tagVersions, tagRegistry, clockMillis);
     }
 }

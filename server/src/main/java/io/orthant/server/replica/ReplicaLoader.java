@@ -117,7 +117,9 @@ final class ReplicaLoader {
                 converter.addFile(file.name(), environment.disk().openFile(file.name()));
             }
             segmentFiles.writeFile(
-                    convertedName, output -> converter.writeBaseFile(environment.nativeHeap(), startMillis, output));
+                    convertedName,
+                    output -> converter.writeBaseFile(
+                            environment.nativeHeap(), startMillis, image.clockMillis(), output));
         }
     }
 }

@@ -45,7 +45,7 @@ final class TagStager {
         }
     }
 
-    /** Returns the size of a save's staged copy, and otherwise 0. */
+    /** Returns the reply that {@link TagStep.Stage} describes. */
     long stageOperation(TagStep.Stage step) {
         if (versions.isResolved(step.operationId())) {
             return 0;
@@ -58,11 +58,15 @@ final class TagStager {
                 case TagOperation.Save save ->
                     store.stageTag(save.tag(), Plan.compile(ExpressionParser.parse(save.expression())));
                 case TagOperation.Replace(TagSet targets) -> stageEmptyTags(targets);
-                case TagOperation.Drop _ -> {}
+                case TagOperation.Drop _, TagOperation.DropIdle _ -> {}
             }
         }
         // Counted anew for a duplicate too: a remembered count would be wrong after a split.
-        return operation instanceof TagOperation.Save save ? store.countStagedMembers(save.tag()) : 0;
+        return switch (operation) {
+            case TagOperation.Save save -> store.countStagedMembers(save.tag());
+            case TagOperation.DropIdle drop -> store.countActiveTags(drop.targets(), drop.maxIdleSeconds());
+            case TagOperation.Replace _, TagOperation.Drop _ -> 0;
+        };
     }
 
     void stageMembers(TagStep.StageMembers step) {

@@ -10,7 +10,6 @@ import io.orthant.raft.RaftMessage;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.SimulatedDisk;
-import io.orthant.server.simulated.SimulatedProcess;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -375,12 +374,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
                 .isEqualTo(Outcome.DONE);
         assertThat(propose(0, new Write(IdInterval.ALL, longId, 2, operation))).isEqualTo(Outcome.DONE);
 
-        // One tick covers the whole pause.
-        SimulatedProcess process = processes.get("n1");
-        process.pause();
         simulation.runFor(Duration.ofHours(26));
-        process.resume();
-        simulation.runFor(Duration.ofSeconds(5));
         assertThat(propose(0, newWrite)).isEqualTo(Outcome.DONE);
     }
 

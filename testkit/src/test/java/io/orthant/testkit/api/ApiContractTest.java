@@ -252,6 +252,27 @@ class ApiContractTest {
     }
 
     @Test
+    void setsListsAndDeletesRetentionRules() {
+        String path = "/v1/admin/retention";
+        api.post(path, "{'prefix': 'day:', 'max_idle_seconds': 7776000}").expectJson("{}");
+        api.post(path, "{'prefix': 'day:all', 'max_idle_seconds': 31536000000}").expectJson("{}");
+        api.post(path, "{'prefix': '', 'max_idle_seconds': 60}").expectProblem(400, "invalid_request", "empty prefix");
+        api.post(path, "{'max_idle_seconds': 60}").expectProblem(400, "invalid_request", "prefix");
+        api.post(path, "{'prefix': 'day:', 'max_idle_second': 60}")
+                .expectProblem(400, "invalid_request", "did you mean");
+        for (String seconds : List.of("0", "-1", "1.5", "'90d'")) {
+            api.post(path, "{'prefix': 'day:', 'max_idle_seconds': " + seconds + "}")
+                    .expectProblem(400, "invalid_request", "max_idle_seconds");
+        }
+        api.get(path)
+                .expectJson("{'rules': [{'prefix': 'day:', 'max_idle_seconds': 7776000},"
+                        + " {'prefix': 'day:all', 'max_idle_seconds': 31536000000}]}");
+        api.post(path, "{'prefix': 'day:', 'max_idle_seconds': null}").expectJson("{}");
+        api.post(path, "{'prefix': 'day:all'}").expectJson("{}");
+        api.get(path).expectJson("{'rules': []}");
+    }
+
+    @Test
     void describesAndAdministersCluster() {
         JsonNode range = api.get("/v1/ranges?ids_as_strings=true")
                 .expectSuccess()

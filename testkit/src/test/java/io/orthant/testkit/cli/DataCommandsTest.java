@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.client.Producer;
+import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.TestCluster;
+import io.orthant.testkit.cluster.Waits;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -210,6 +213,27 @@ class DataCommandsTest {
         assertThat(cluster.getClient().listTags("visited:", null, 10).tags()).hasSize(2);
         shell.runOrthant("drop", "visited:5*");
         assertThat(shell.runOrthant("tags", "--prefix", "visited:")).isEqualTo("tag,count\nvisited:2026-12-01,1\n");
+    }
+
+    @Test
+    void retentionRuleDropsAnIdleTag() throws IOException {
+        cluster.getClient().update(List.of(Update.add("expiring:a", 800_001), Update.add("expiring:kept", 800_001)));
+        shell.runOrthant("retention", "set", "expiring:kept", "90d");
+        shell.runOrthant("retention", "set", "expiring:", "1s");
+        assertThat(shell.runOrthant("retention", "list")).contains("expiring:kept", "7776000");
+        assertThat(shell.tryOrthant("retention", "set", "expiring:kept", "0").exitCode())
+                .isEqualTo(2);
+        assertThat(shell.tryOrthant("retention", "delete", "expiring").exitCode())
+                .isEqualTo(2);
+
+        Waits.waitUntil(
+                "the drop",
+                Duration.ofMinutes(1),
+                () -> cluster.getClient().listTags("expiring:a", null, 1).tags().isEmpty());
+        shell.runOrthant("retention", "delete", "expiring:");
+        assertThat(cluster.getClient().getAdmin().listRetentionRules())
+                .containsExactly(new RetentionRule("expiring:kept", 7_776_000));
+        assertThat(cluster.getClient().count("expiring:kept")).isOne();
     }
 
     @Test

@@ -39,6 +39,7 @@ record ModelWrite(
         int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
         return switch (random.nextInt(20)) {
             case 0 -> tag == 0 ? createPrefixDrop(producer) : createDrop(producer, tag);
+            case 6 -> createIdleDrop(producer, tag, random.nextBoolean());
             case 1, 5 -> drawDeletion(random, producer);
             case 2, 3, 4 -> drawSave(random, producer, tag);
             default -> drawUpdate(random, producer, maxFillerCount);
@@ -104,6 +105,19 @@ record ModelWrite(
                 (_, state) -> state.withMembers(tag, 0),
                 null,
                 new TagChange(tag, List.of(), false));
+    }
+
+    /** A limit of 0 s makes every tag idle, and one of a day none, so that the drop is staged and then aborted. */
+    private static ModelWrite createIdleDrop(int producer, int tag, boolean isIdle) {
+        TagSet targets = TagSet.ofName(Users.getTagName(producer, tag));
+        long maxIdleSeconds = isIdle ? 0 : 86_400;
+        return new ModelWrite(
+                "drop " + targets + " if idle for " + maxIdleSeconds + " s",
+                (core, options) -> core.getTagOperations()
+                        .dropIdleTags(targets, maxIdleSeconds, () -> CompletableFuture.completedFuture(true), options),
+                (_, state) -> isIdle ? state.withMembers(tag, 0) : state,
+                null,
+                null);
     }
 
     private static ModelWrite createPrefixDrop(int producer) {

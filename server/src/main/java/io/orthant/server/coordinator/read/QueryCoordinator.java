@@ -303,6 +303,16 @@ public final class QueryCoordinator {
                         context.runJob(job, IdInterval.ALL, Query.Mode.ITEMIZED).thenApply(RestoreCheck::listFences));
     }
 
+    /** Returns one page of the tags of {@code prefix}, from {@code fromTag} on. It reads no members. */
+    public CompletableFuture<IdleTimes> readIdleTimes(String prefix, String fromTag, long timeoutMillis) {
+        Job job = new Job(Job.Kind.READ_IDLE_TIMES, List.of(prefix, fromTag), 0, Job.NO_PIN);
+        return submitRequest(
+                new ReadOptions(IdInterval.ALL, true, timeoutMillis),
+                false,
+                context -> context.runJob(job, IdInterval.ALL, Query.Mode.BULK)
+                        .thenApplyAsync(IdleTimes::of, context.getBulkExecutor()));
+    }
+
     /** Returns a version that is pinned on this node, or null if the pin is gone. Only the event loop may call it. */
     public @Nullable RangeVersion findPinnedVersion(PinnedRange range) {
         return pins.findVersion(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));

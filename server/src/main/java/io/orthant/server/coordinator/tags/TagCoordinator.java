@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,28 @@ public final class TagCoordinator {
                 .stageOperation(_ -> collectExistingTags(targets, transaction, existingTags))
                 .thenCompose(_ -> transaction.commitOperation())
                 .thenApply(_ -> existingTags.size());
+    }
+
+    /**
+     * Drops all of {@code targets} if no range has added to or replaced any of them in the last {@code maxIdleSeconds}, and
+     * otherwise none. Each range checks that in the entry that stages the drop, so every add is either seen or survives.
+     *
+     * @param confirmation runs right before the commit, and prevents it by returning false
+     * @return whether this call has committed the drop
+     */
+    public CompletableFuture<Boolean> dropIdleTags(
+            TagSet targets,
+            long maxIdleSeconds,
+            Supplier<CompletableFuture<Boolean>> confirmation,
+            WriteOptions options) {
+        TagTransaction transaction = createTransaction(new TagOperation.DropIdle(targets, maxIdleSeconds), options);
+        return transaction
+                .stageOperation()
+                .thenCompose(
+                        activeCount -> activeCount == 0 ? confirmation.get() : CompletableFuture.completedFuture(false))
+                .thenCompose(
+                        commits -> commits ? transaction.commitOperation() : CompletableFuture.completedFuture(false))
+                .whenComplete((_, _) -> transaction.abortOperation());
     }
 
     /** Starts a replace. The caller must commit or abort it, because {@code targets} stay locked until then. */

@@ -28,7 +28,7 @@ public record Field<T>(String name, boolean isText, ValueReader<T> reader) {
 
     /** Values above {@code limit} are {@code limit_exceeded}. */
     public static Field<Integer> ofPositiveInteger(String name, int limit) {
-        return new Field<>(name, false, parser -> JsonValues.readPositiveInteger(parser, limit));
+        return new Field<>(name, false, parser -> (int) JsonValues.readPositiveInteger(parser, limit));
     }
 
     /** The values are the constants' names in lower case. */

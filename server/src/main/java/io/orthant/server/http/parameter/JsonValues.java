@@ -47,7 +47,7 @@ final class JsonValues {
         return parser.getBooleanValue();
     }
 
-    static int readPositiveInteger(JsonParser parser, int limit) throws IOException {
+    static long readPositiveInteger(JsonParser parser, long limit) throws IOException {
         if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                 || parser.getBigIntegerValue().signum() <= 0) {
             throw createMismatch(parser, "an integer of at least 1");
@@ -56,7 +56,7 @@ final class JsonValues {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED, describeValue(parser) + " is above the limit of " + limit);
         }
-        return parser.getIntValue();
+        return parser.getLongValue();
     }
 
     /** Refuses {@code 1.0} and {@code 1e3} too: a program that writes them has already rounded large IDs. */

@@ -28,6 +28,9 @@ public sealed interface TagOperation {
 
     record Drop(TagSet targets) implements TagOperation {}
 
+    /** A drop whose coordinator commits it only if no range has added to or replaced a target in the last {@code maxIdleSeconds}. */
+    record DropIdle(TagSet targets, long maxIdleSeconds) implements TagOperation {}
+
     /**
      * Returns whether two attempts of one request may drive this operation together, as when a client hedges. Those of a
      * replace would mix their inputs, so the later one aborts the earlier.

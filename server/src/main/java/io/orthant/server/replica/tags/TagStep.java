@@ -23,7 +23,7 @@ public sealed interface TagStep {
             TagOperation operation,
             @Nullable RequestId requestId) implements RegistryStep {}
 
-    /** Creates the staged copies in a range. The reply to a save is the size of its copy. */
+    /** Creates the staged copies in a range. The reply to a save is the size of its copy, and to a {@code DropIdle} the number of targets that are not idle. */
     record Stage(long operationId, TagOperation operation) implements TagStep {}
 
     /** Applies an encoded {@code UpdateBatch} of additions to the staged copies of a replace. */

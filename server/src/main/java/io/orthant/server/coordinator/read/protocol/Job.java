@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What each range computes for one query.
  *
- * @param arguments expressions as text, except for {@link Kind#SUGGEST_TAGS}
+ * @param arguments expressions as text, unless the kind says otherwise
  * @param operandCount the size of {@link Operand#listAll} of the expressions, or 0 to skip the check for missing tags
  * @param pinId unless {@link #NO_PIN}, evaluators keep the evaluated versions under this ID for later requests
  * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
@@ -22,6 +22,9 @@ public record Job(
         List<Long> committedIds) {
     public static final long NO_PIN = 0;
 
+    /** Keeps the replies of 1,000 ranges to one {@link Kind#READ_IDLE_TIMES} within some tens of MB. */
+    public static final int IDLE_TIMES_PAGE_SIZE = 512;
+
     public enum Kind {
         /** One value per expression. */
         COUNT,
@@ -34,7 +37,9 @@ public record Job(
         /** One value: the heap that saving the only expression as a tag would take. */
         MEASURE_SAVE,
         /** The values of the range's {@link RestoreFence}. */
-        READ_FENCE
+        READ_FENCE,
+        /** A page of tag names, and the idle seconds of each as its value. The arguments are a prefix and the first name. */
+        READ_IDLE_TIMES
     }
 
     public Job(Kind kind, List<String> arguments, int operandCount, long pinId) {
@@ -45,6 +50,7 @@ public record Job(
         return switch (kind) {
             case COUNT, MEASURE_SAVE -> arguments.size();
             case OVERLAP -> arguments.size() * arguments.size();
+            case READ_IDLE_TIMES -> IDLE_TIMES_PAGE_SIZE;
             case READ_FENCE -> RestoreFence.getValueCount();
             case CHECK_TAGS, SUGGEST_TAGS -> 0;
         };

@@ -13,7 +13,7 @@ import java.util.List;
 record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean readsKnownUsers) {
     /** The coordinator has validated the expressions. */
     static CompiledJob compile(Job job) {
-        List<Expression> expressions = job.kind() == Job.Kind.SUGGEST_TAGS
+        List<Expression> expressions = job.kind() == Job.Kind.SUGGEST_TAGS || job.kind() == Job.Kind.READ_IDLE_TIMES
                 ? List.of()
                 : job.arguments().stream().map(ExpressionParser::parse).toList();
         List<Plan> plans = job.getValueCount() == 0

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -134,6 +135,7 @@ final class CompiledJobs {
                     long[] fence = RestoreFence.fromMetadata(view.metadata()).toValues();
                     System.arraycopy(fence, 0, values, valueIndex, fence.length);
                 }
+                case READ_IDLE_TIMES -> tagNames = readIdleTimes(compiled.job(), view, values, offset);
                 case CHECK_TAGS -> {}
             }
             valueIndex += compiled.job().getValueCount();
@@ -174,6 +176,17 @@ final class CompiledJobs {
             foundOperands = found;
         }
         return found.isFoundByOperand;
+    }
+
+    private static List<String> readIdleTimes(Job job, ReadView view, long[] values, int offset) {
+        List<TagKey> keys = view.data()
+                .streamTags(job.arguments().getFirst(), job.arguments().getLast())
+                .limit(job.getValueCount())
+                .toList();
+        for (int index = 0; index < keys.size(); index++) {
+            values[offset + index] = view.data().getIdleSeconds(keys.get(index), view.clockMillis());
+        }
+        return keys.stream().map(TagKey::toString).toList();
     }
 
     /** Returns one view for each distinct list of committed IDs, since creating one copies the staged tags. */

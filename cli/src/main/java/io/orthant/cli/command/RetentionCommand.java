@@ -1,0 +1,54 @@
+package io.orthant.cli.command;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.RetentionResponse;
+import io.orthant.client.api.RetentionRule;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "retention", description = "Set, delete or list the rules that drop idle tags.")
+public final class RetentionCommand {
+    @Command(
+            name = "set",
+            description = "Drop each tag of a prefix once it has had no add, save, replace or restore for MAX_IDLE.")
+    void setRule(
+            @Parameters(paramLabel = "PREFIX") String prefix,
+            @Parameters(paramLabel = "MAX_IDLE", description = "A duration such as 90d or 12h, or a number of seconds.")
+                    Duration maxIdle,
+            @Mixin ConnectionOptions connection) {
+        try (OrthantClient client = connection.connect()) {
+            client.getAdmin().setRetention(prefix, maxIdle);
+        }
+    }
+
+    @Command(name = "delete", description = "Delete the rule of a prefix.")
+    void deleteRule(@Parameters(paramLabel = "PREFIX") String prefix, @Mixin ConnectionOptions connection) {
+        try (OrthantClient client = connection.connect()) {
+            // After a mistyped prefix, the rule would go on dropping tags.
+            if (client.getAdmin().listRetentionRules().stream()
+                    .noneMatch(rule -> rule.prefix().equals(TagNames.normalizePrefix(prefix)))) {
+                throw new IllegalArgumentException("no retention rule has the prefix " + TagNames.describe(prefix)
+                        + "; see: orthant retention list");
+            }
+            client.getAdmin().deleteRetention(prefix);
+        }
+    }
+
+    @Command(name = "list", description = "List the rules.")
+    void listRules(@Mixin TableOutput output, @Mixin ConnectionOptions connection) throws IOException {
+        try (OrthantClient client = connection.connect()) {
+            List<RetentionRule> rules = client.getAdmin().listRetentionRules();
+            output.print(
+                    new RetentionResponse(rules),
+                    List.of("prefix", "max_idle_seconds"),
+                    rules.stream()
+                            .map(rule -> List.of(rule.prefix(), Long.toString(rule.maxIdleSeconds())))
+                            .toList());
+        }
+    }
+}

@@ -1,0 +1,6 @@
+package io.orthant.client.api;
+
+import java.util.List;
+
+/** The retention rules, sorted by prefix. */
+public record RetentionResponse(List<RetentionRule> rules) {}

@@ -1,0 +1,66 @@
+package io.orthant.server.coordinator.retention;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.RetentionRule;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.ClusterView;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The retention rules, which are entries of the cluster's metadata. Any thread may call it. */
+public final class RetentionRules {
+    /** With the tokens, this stays below the limit of 2,048 metadata entries. */
+    private static final int MAX_RULE_COUNT = 256;
+
+    /** A stored format: the rule's prefix follows, and the value is its seconds in decimal. */
+    private static final String KEY_PREFIX = "retention/";
+
+    private final ClusterView view;
+    private final ClusterAdmin admin;
+
+    public RetentionRules(ClusterView view, ClusterAdmin admin) {
+        this.view = view;
+        this.admin = admin;
+    }
+
+    /** Creates or replaces the rule of {@code prefix}, or deletes it if {@code maxIdleSeconds} is null. */
+    public CompletableFuture<Void> setRule(String prefix, @Nullable Long maxIdleSeconds, Duration timeout) {
+        if (prefix.isEmpty()) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, "prefix: an empty prefix would expire every tag");
+        }
+        // If a concurrent call wins, this one counts as ordered before it.
+        return admin.updateMetadata(KEY_PREFIX + prefix, () -> encodeRule(prefix, maxIdleSeconds), timeout);
+    }
+
+    /** Returns the rules with every change that was acknowledged before this call. It needs the controller. */
+    public CompletableFuture<List<RetentionRule>> fetchRules(Duration timeout) {
+        // No rule has this key, so the update only brings the metadata up to date.
+        return admin.updateMetadata(KEY_PREFIX, () -> null, timeout).thenApply(_ -> listKnownRules());
+    }
+
+    /** Returns the rules as this node last heard of them, sorted by prefix. */
+    List<RetentionRule> listKnownRules() {
+        return view.getMetadata().entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(KEY_PREFIX))
+                .map(entry -> new RetentionRule(
+                        entry.getKey().substring(KEY_PREFIX.length()), Long.parseLong(entry.getValue())))
+                .sorted(Comparator.comparing(RetentionRule::prefix, TagNames.ORDER))
+                .toList();
+    }
+
+    private @Nullable String encodeRule(String prefix, @Nullable Long maxIdleSeconds) {
+        if (maxIdleSeconds == null) {
+            return null;
+        }
+        if (!view.getMetadata().containsKey(KEY_PREFIX + prefix)
+                && listKnownRules().size() >= MAX_RULE_COUNT) {
+            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_RULE_COUNT + " retention rules");
+        }
+        return maxIdleSeconds.toString();
+    }
+}

@@ -1,0 +1,1 @@
+package io.orthant.server.coordinator.retention;
