@@ -28,4 +28,7 @@ public interface Workers {
 
     /** Returns the number of threads that run {@code INTERACTIVE}, {@code WRITE} and {@code BULK} tasks. */
     int getParallelism();
+
+    /** Lets the simulator charge the calling worker for a pass of {@code planCount} counts, since its ranges are nearly empty. */
+    default void simulatePass(int planCount) {}
 }

@@ -14,6 +14,7 @@ public final class SimulatedMachine implements MachineMemory {
     private final SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private long memoryValue;
+    private double slowdown = 1;
     private long wallClockOffsetMillis = 1_800_000_000_000L;
     private long maxWorkerDelayNanos = 500_000;
 
@@ -92,6 +93,15 @@ public final class SimulatedMachine implements MachineMemory {
     /** Sets the limit of the random time that a worker task waits; one task in 16 waits up to 20 times as long. */
     public void setMaxWorkerDelayNanos(long maxWorkerDelayNanos) {
         this.maxWorkerDelayNanos = maxWorkerDelayNanos;
+    }
+
+    /** Multiplies the CPU times of the {@link CostModel}. */
+    public void setSlowdown(double slowdown) {
+        this.slowdown = slowdown;
+    }
+
+    public double getSlowdown() {
+        return slowdown;
     }
 
     long getMaxWorkerDelayNanos() {

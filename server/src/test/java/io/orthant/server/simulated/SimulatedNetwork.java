@@ -143,6 +143,7 @@ public final class SimulatedNetwork {
         Record message =
                 rewriter == null ? original : rewriter.rewriteMessage(senderNodeId, receiver.getNodeId(), original);
         byte[] bytes = codec.encode(message);
+        chargeMessage(sender, bytes.length);
         if (observer != null) {
             observer.observeMessage(senderNodeId, receiver.getNodeId(), lane, message, bytes.length);
         }
@@ -159,8 +160,8 @@ public final class SimulatedNetwork {
             return;
         }
         link.isUsed = true;
-        long arrivalTime =
-                Math.max(link.lastArrivalTimeByLane[lane.ordinal()], simulation.getNanoTime() + drawLatency());
+        long arrivalTime = Math.max(
+                link.lastArrivalTimeByLane[lane.ordinal()], sender.getCpu().getTaskTime() + drawLatency());
         link.lastArrivalTimeByLane[lane.ordinal()] = arrivalTime;
         if (random.nextDouble() < faults.reorderRate()) {
             extraDelay += drawExtraDelay();
@@ -198,9 +199,11 @@ public final class SimulatedNetwork {
                 reportDisconnect(sender, receiver, drawLatency());
                 return;
             }
-            SimulatedTransport transport = process.getTransport();
+            SimulatedProcess recipient = process;
+            SimulatedTransport transport = recipient.getTransport();
             String senderNodeId = sender.getEnvironment().nodeId();
             simulation.runNow(process, () -> {
+                chargeMessage(recipient, bytes.length);
                 transport.receiveGreeting(senderNodeId, clusterId, greeting);
                 transport.receiveMessage(senderNodeId, clusterId, codec.decode(ByteBuffer.wrap(bytes)));
             });
@@ -220,8 +223,13 @@ public final class SimulatedNetwork {
                 .computeIfAbsent(receiverNodeId, _ -> new Link());
     }
 
+    private static void chargeMessage(SimulatedProcess process, int byteCount) {
+        process.getCpu().chargeTime(model -> model.messageNanos() + byteCount * model.byteNanos());
+    }
+
     private long drawLatency() {
-        return MIN_LATENCY_NANOS + random.nextLong(maxLatencyNanos);
+        CostModel model = simulation.findCostModel();
+        return model != null ? model.drawDelayNanos(random) : MIN_LATENCY_NANOS + random.nextLong(maxLatencyNanos);
     }
 
     /** Short delays are the most likely, since they reorder messages without causing timeouts. */

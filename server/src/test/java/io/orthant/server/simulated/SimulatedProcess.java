@@ -24,6 +24,7 @@ public final class SimulatedProcess {
     private final SplittableRandom random;
     private final Environment environment;
     private final SimulatedTransport transport;
+    private final SimulatedCpu cpu;
     private final ArrayDeque<Simulation.Event> heldEvents = new ArrayDeque<>();
     private long nanoTimeOffset;
     private boolean isAlive = true;
@@ -34,6 +35,7 @@ public final class SimulatedProcess {
         this.simulation = simulation;
         this.machine = machine;
         random = simulation.getRandom().split();
+        cpu = new SimulatedCpu(simulation, this, machine);
         // Like System.nanoTime, the clock has an arbitrary origin.
         nanoTimeOffset = random.nextLong(1L << 50);
         environment = new Environment(
@@ -58,6 +60,15 @@ public final class SimulatedProcess {
 
     public SimulatedTransport getTransport() {
         return transport;
+    }
+
+    /** Returns the CPU time that the {@link CostModel} has charged. */
+    public long getBusyNanos() {
+        return cpu.getBusyNanos();
+    }
+
+    SimulatedCpu getCpu() {
+        return cpu;
     }
 
     public boolean isAlive() {
@@ -101,6 +112,18 @@ public final class SimulatedProcess {
             heldEvents.add(event);
             return;
         }
+        SimulatedCpu.ThreadKind kind = simulation.findCostModel() == null ? null : event.findThreadKind();
+        if (kind == null) {
+            runTask(event);
+        } else {
+            cpu.submitTask(kind, () -> runTask(event));
+        }
+    }
+
+    private void runTask(Simulation.Event event) {
+        if (!isAlive) {
+            return;
+        }
         simulation.nameThread(machine.getNodeId());
         runningEventCount++;
         try {
@@ -139,7 +162,7 @@ public final class SimulatedProcess {
 
         @Override
         public long getNanoTime() {
-            return simulation.getNanoTime() + nanoTimeOffset;
+            return cpu.getTaskTime() + nanoTimeOffset;
         }
 
         @Override
@@ -149,13 +172,18 @@ public final class SimulatedProcess {
 
         @Override
         public void execute(Runnable task) {
+            if (cpu.isOnWorker()) {
+                // The worker's time may be far ahead, and must not delay the tasks that are submitted meanwhile.
+                simulation.scheduleOnProcess(cpu.getTaskTime(), SimulatedProcess.this, null, () -> execute(task));
+                return;
+            }
             lastTaskTime = Math.max(lastTaskTime, simulation.getNanoTime() + random.nextLong(MAX_LOOP_DELAY_NANOS));
             simulation.scheduleAt(lastTaskTime, SimulatedProcess.this, task);
         }
 
         @Override
         public Timer schedule(long delayNanos, Runnable task) {
-            long time = simulation.getNanoTime() + Math.min(delayNanos, Long.MAX_VALUE / 2);
+            long time = cpu.getTaskTime() + Math.min(delayNanos, Long.MAX_VALUE / 2);
             return simulation.scheduleAt(time, SimulatedProcess.this, task);
         }
     }
@@ -168,7 +196,7 @@ public final class SimulatedProcess {
         @Override
         public void execute(Priority priority, Runnable task) {
             long delay = random.nextLong(1 + machine.getMaxWorkerDelayNanos() * (random.nextInt(16) == 0 ? 20 : 1));
-            long time = simulation.getNanoTime();
+            long time = cpu.getTaskTime();
             long syncNanos = machine.getDisk().getSyncLatencyNanos();
             switch (priority) {
                 case LOG -> {
@@ -178,7 +206,17 @@ public final class SimulatedProcess {
                 case BACKGROUND -> time += syncNanos + 4 * delay;
                 case INTERACTIVE, WRITE, BULK -> time += delay;
             }
-            simulation.scheduleAt(time, SimulatedProcess.this, task);
+            // The log's thread mostly waits for the disk.
+            simulation.scheduleOnProcess(
+                    time,
+                    SimulatedProcess.this,
+                    priority == Priority.LOG ? null : SimulatedCpu.ThreadKind.WORKER,
+                    task);
+        }
+
+        @Override
+        public void simulatePass(int planCount) {
+            cpu.chargeTime(model -> model.passNanos() + planCount * model.planNanos());
         }
 
         @Override
@@ -194,7 +232,7 @@ public final class SimulatedProcess {
 
         @Override
         public int getParallelism() {
-            return 2;
+            return SimulatedCpu.CORE_COUNT;
         }
     }
 }

@@ -3,6 +3,8 @@ package io.orthant.server.simulated;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -22,9 +24,16 @@ public final class Simulation {
         private final long time;
         private final long sequence;
         private final @Nullable SimulatedProcess process;
+        private final SimulatedCpu.@Nullable ThreadKind threadKind;
         private @Nullable Runnable task;
 
-        private Event(long time, long sequence, @Nullable SimulatedProcess process, Runnable task) {
+        private Event(
+                long time,
+                long sequence,
+                @Nullable SimulatedProcess process,
+                SimulatedCpu.@Nullable ThreadKind threadKind,
+                Runnable task) {
+            this.threadKind = threadKind;
             this.time = time;
             this.sequence = sequence;
             this.process = process;
@@ -41,6 +50,10 @@ public final class Simulation {
             task = null;
         }
 
+        SimulatedCpu.@Nullable ThreadKind findThreadKind() {
+            return task == null ? null : threadKind;
+        }
+
         void runTask() {
             if (task != null) {
                 task.run();
@@ -51,6 +64,8 @@ public final class Simulation {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
     private final SimulatedNetwork network;
+    private final List<SimulatedMachine> machines = new ArrayList<>();
+    private @Nullable CostModel costModel;
     private long nanoTime;
     private long nextSequence;
     private long eventCount;
@@ -68,7 +83,19 @@ public final class Simulation {
     public SimulatedMachine addMachine(String nodeId) {
         SimulatedMachine machine = new SimulatedMachine(this, nodeId);
         network.addMachine(machine);
+        machines.add(machine);
         return machine;
+    }
+
+    /** From now on, tasks take CPU time and messages have the model's delays. The machines added so far get random speeds. */
+    public void setCostModel(CostModel model) {
+        costModel = model;
+        machines.forEach(machine -> machine.setSlowdown(model.drawSlowdown(random)));
+    }
+
+    @Nullable
+    CostModel findCostModel() {
+        return costModel;
     }
 
     public SimulatedNetwork getNetwork() {
@@ -111,13 +138,22 @@ public final class Simulation {
     }
 
     Event scheduleAt(long time, @Nullable SimulatedProcess process, Runnable task) {
-        Event event = new Event(Math.max(time, nanoTime), nextSequence++, process, task);
+        return scheduleOnProcess(time, process, SimulatedCpu.ThreadKind.LOOP, task);
+    }
+
+    /** A task without a {@code threadKind} waits for no core. */
+    Event scheduleOnProcess(
+            long time,
+            @Nullable SimulatedProcess process,
+            SimulatedCpu.@Nullable ThreadKind threadKind,
+            Runnable task) {
+        Event event = new Event(Math.max(time, nanoTime), nextSequence++, process, threadKind, task);
         events.add(event);
         return event;
     }
 
     void runNow(SimulatedProcess process, Runnable task) {
-        process.runEvent(new Event(nanoTime, nextSequence++, process, task));
+        process.runEvent(new Event(nanoTime, nextSequence++, process, SimulatedCpu.ThreadKind.LOOP, task));
     }
 
     public void runFor(Duration duration) {

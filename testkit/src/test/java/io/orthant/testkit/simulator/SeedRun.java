@@ -1,6 +1,7 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.testkit.simulator.StateLossInjector.Loss;
@@ -44,6 +45,9 @@ final class SeedRun {
         simulation = cluster.getSimulation();
         maxLatencyNanos = LATENCY_NANOS[random.nextInt(LATENCY_NANOS.length)];
         simulation.getNetwork().setMaxLatencyNanos(maxLatencyNanos);
+        if (maxLatencyNanos == MAX_AVAILABILITY_LATENCY_NANOS && seed % 3 == 0) {
+            simulation.setCostModel(CostModel.SMALL_VM);
+        }
         clients = new CheckedCluster(cluster);
         tokens = new TokenChanges(cluster, statistics);
     }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -54,6 +55,10 @@ final class SimulatedCluster {
     private final ReplicaInvariants invariants = new ReplicaInvariants();
 
     SimulatedCluster(long seed, Settings settings) {
+        this(seed, settings, _ -> "");
+    }
+
+    SimulatedCluster(long seed, Settings settings, IntFunction<String> zoneOfIndex) {
         simulation = new Simulation(seed, WireFormat.CODEC);
         simulation.getNetwork().requireJoin();
         List<SimulatedMachine> machines = IntStream.rangeClosed(1, settings.nodeCount)
@@ -65,7 +70,7 @@ final class SimulatedCluster {
             PlacementOptions placement = new PlacementOptions(
                     machine.getAddress(),
                     "http://" + machine.getNodeId(),
-                    "",
+                    zoneOfIndex.apply(nodes.size()),
                     seedAddresses,
                     settings.rangeBytes,
                     settings.isPlacementAutomatic);

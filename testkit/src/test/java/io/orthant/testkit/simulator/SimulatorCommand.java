@@ -1,5 +1,6 @@
 package io.orthant.testkit.simulator;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -44,12 +45,29 @@ public final class SimulatorCommand implements Callable<Integer> {
             description = "Report the traffic of one fault-free cluster of this size.")
     private @Nullable Integer scaleNodeCount;
 
+    @Option(
+            names = "--load",
+            paramLabel = "NODES",
+            description = "Report latencies on a cluster of this size, with CPU costs and network delays.")
+    private @Nullable Integer loadNodeCount;
+
+    @Option(names = "--scenarios", split = ",", description = "For --load.")
+    private List<LoadScenario> scenarios = List.of(LoadScenario.values());
+
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
+        System.exit(new CommandLine(new SimulatorCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     @Override
     public Integer call() {
+        if (loadNodeCount != null) {
+            for (LoadScenario scenario : scenarios) {
+                System.out.println(scenario + ": " + scenario.measure(firstSeed, loadNodeCount));
+            }
+            return 0;
+        }
         if (scaleNodeCount != null) {
             new ScaleRun(firstSeed, scaleNodeCount, System.out).run();
             return 0;

@@ -103,6 +103,7 @@ final class RangeTask extends EvaluationTask {
     }
 
     private void startEvaluations(List<FrameWork.Slot> liveSlots, ReadView leasedView, long[] counts) {
+        load.simulatePass(plans.size());
         long elapsedNanos = earlierSliceNanos + load.getNanoTime() - sliceStartNanos;
         load.recordPass(elapsedNanos, plans.size());
         long costPerPlanNanos = elapsedNanos / load.getWorkerCount() / Math.max(1, plans.size());

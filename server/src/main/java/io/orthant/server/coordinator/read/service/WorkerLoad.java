@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.service;
 
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.Workers;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -17,6 +18,7 @@ final class WorkerLoad {
     private static final int PLAN_SAMPLE_COUNT = 1_024;
 
     private final EventLoop loop;
+    private final Workers workers;
     private final long warmUpEndNanos;
     private final int workerCount;
     private final LongAdder busyNanos = new LongAdder();
@@ -26,13 +28,18 @@ final class WorkerLoad {
 
     WorkerLoad(Environment environment) {
         loop = environment.loop();
-        workerCount = environment.workers().getParallelism();
+        workers = environment.workers();
+        workerCount = workers.getParallelism();
         windowStartNanos = loop.getNanoTime();
         warmUpEndNanos = windowStartNanos + WARM_UP_NANOS;
     }
 
     long getNanoTime() {
         return loop.getNanoTime();
+    }
+
+    void simulatePass(int planCount) {
+        workers.simulatePass(planCount);
     }
 
     int getWorkerCount() {
