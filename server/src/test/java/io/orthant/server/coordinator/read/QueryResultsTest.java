@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.api.*;
@@ -17,11 +19,9 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.fanout.FanOut;
-import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.read.protocol.Tile;
-import io.orthant.server.coordinator.read.service.SaveCost;
+import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
 import java.time.Duration;
@@ -137,22 +137,26 @@ class QueryResultsTest {
 
     @Test
     void refusesASaveWhoseAudienceWouldExhaustTheHeap() {
-        long firstId = RANGE_COUNT * RANGE_SIZE;
-        for (int part = 0; part < 4; part++) {
-            long firstIndex = part * 400_000L;
-            cluster.addUsers(
-                    "part-" + part,
-                    LongStream.range(firstIndex, firstIndex + 400_000)
-                            .map(index -> firstId + (index << IdInterval.CHUNK_BITS))
-                            .toArray());
+        ReadCluster small = new ReadCluster(1, 3, FanOut.DEFAULT, false, 0, 64 << 20);
+        long[] everyOtherId = new long[IdSet.WORD_COUNT];
+        Arrays.fill(everyOtherId, 0x5555_5555_5555_5555L);
+        // Each part takes 1 MiB as a bitset, and a save may hold two copies in 16 MiB.
+        for (int part = 0; part < 9; part++) {
+            IdSet.Builder ids = new IdSet.Builder();
+            for (int chunk = 0; chunk < 128; chunk++) {
+                ids.addChunk(part * 128L + chunk, everyOtherId);
+            }
+            UpdateBatch batch = new UpdateBatch.Builder()
+                    .append(UpdateBatch.Kind.ADD, "part-" + part, ids.build())
+                    .build();
+            small.simulation.awaitResult(
+                    small.nodes.getFirst().writes().update(batch, WriteOptions.withTimeout(Duration.ofSeconds(30))));
         }
-        // Isolated IDs take at most one bit each as rows.
-        simulation.awaitResult(queries.checkSave("ALL", EVERYWHERE));
-        List<Tile> tiles = List.of(new Tile(
-                "n1",
-                new Evaluation(
-                        null, IdInterval.ALL, 0, 0, new long[] {65 << 20}, new long[0], List.of(), List.of(), 0, 0)));
-        assertThatThrownBy(() -> SaveCost.checkHeapLimit(tiles, 256 << 20)).hasMessageContaining("split");
+        QueryCoordinator coordinator = small.nodes.getLast().queries();
+        small.simulation.awaitResult(coordinator.checkSave("part-0", EVERYWHERE));
+        assertThat(small.awaitError(coordinator.checkSave("ALL", EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
+                        .getDetail())
+                .contains("split");
     }
 
     @Test

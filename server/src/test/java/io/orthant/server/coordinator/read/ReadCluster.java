@@ -71,6 +71,7 @@ final class ReadCluster {
 
     private final boolean isAutomatic;
     private final int zoneCount;
+    private final long heapBytes;
 
     ReadCluster(long seed, int nodeCount, FanOut fanOut) {
         this(seed, nodeCount, fanOut, false, 0);
@@ -78,6 +79,11 @@ final class ReadCluster {
 
     /** A {@code zoneCount} of 0 gives the nodes no zone. */
     ReadCluster(long seed, int nodeCount, FanOut fanOut, boolean isAutomatic, int zoneCount) {
+        this(seed, nodeCount, fanOut, isAutomatic, zoneCount, 512L << 20);
+    }
+
+    ReadCluster(long seed, int nodeCount, FanOut fanOut, boolean isAutomatic, int zoneCount, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.zoneCount = zoneCount;
         this.fanOut = fanOut;
         this.isAutomatic = isAutomatic;
@@ -203,7 +209,7 @@ final class ReadCluster {
     }
 
     private TestNode startNode(SimulatedMachine machine) {
-        SimulatedProcess process = machine.startProcess(512L << 20, new SimpleMeterRegistry());
+        SimulatedProcess process = machine.startProcess(heapBytes, new SimpleMeterRegistry());
         Environment environment = process.getEnvironment();
         Transport transport = process.getTransport();
         String seed = (nodes.isEmpty() ? machine : nodes.getFirst().machine()).getAddress();
