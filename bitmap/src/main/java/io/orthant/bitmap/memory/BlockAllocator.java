@@ -1,11 +1,17 @@
 package io.orthant.bitmap.memory;
 
 import io.orthant.bitmap.kernel.Memory;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 
 /**
  * Divides regions into blocks, with one free list per size class. Adjacent free blocks merge, since lists grow through
@@ -43,9 +49,21 @@ final class BlockAllocator {
 
     private static final int USUAL_REGION_COUNT = 1024;
 
+    /** The list of the free blocks in regions under evacuation. No block has this size class, so no allocation takes them. */
+    private static final int EVACUATED_CLASS = 0;
+
+    /** A fuller region is not worth evacuating. */
+    private static final int MIN_FREE_DIVISOR = 16;
+
+    private record Region(long address, long byteCount, long freeBytes) {}
+
     private final long[] freeLists = new long[(Integer.SIZE - CLASS_BITS + 1) << CLASS_BITS];
     private final BitSet nonEmptyClasses = new BitSet();
-    private final Map<Long, Long> regionSizes = new HashMap<>();
+    private final NavigableMap<Long, Long> regionSizes = new TreeMap<>();
+
+    /** The first and the last byte of each region under evacuation, ascending. */
+    private volatile long[] evacuatedBounds = {};
+
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong reservedBytes = new AtomicLong();
 
@@ -95,20 +113,76 @@ final class BlockAllocator {
             size += getSize(previous);
             start = previous;
         }
+        addFreeBlock(start, size);
+    }
+
+    private void addFreeBlock(long start, int size) {
         boolean isWholeRegion = getPreviousSize(start) == 0 && getSize(start + toBytes(size)) == 0;
         // The last free space stays, or one temporary block would map and unmap a region each time.
-        if (isWholeRegion && getReservedBytes() - getUsedBytes() - toBytes(size) >= MIN_REGION_BYTES) {
+        if (isWholeRegion
+                && (isEvacuated(start) || getReservedBytes() - getUsedBytes() - toBytes(size) >= MIN_REGION_BYTES)) {
             long regionBytes = Objects.requireNonNull(regionSizes.remove(start - UNIT_BYTES));
             reservedBytes.addAndGet(-regionBytes);
             Regions.free(start - UNIT_BYTES, regionBytes);
+            // A new region may get the same address.
+            long region = start - UNIT_BYTES;
+            evacuatedBounds = Arrays.stream(evacuatedBounds)
+                    .filter(bound -> bound < region || bound >= region + regionBytes)
+                    .toArray();
         } else {
             linkBlock(start, size);
         }
     }
 
-    void releaseFreePages() {
-        for (int sizeClass = getSizeClass(MIN_RELEASED_UNITS); sizeClass < freeLists.length; sizeClass++) {
+    /** Any thread may call it. */
+    boolean isEvacuated(long block) {
+        // A block never starts at a bound, so it is inside a region if its insertion point is odd.
+        return (~Arrays.binarySearch(evacuatedBounds, block) & 1) != 0;
+    }
+
+    /** Evacuates the emptiest regions, with about {@code maxUsedBytes} in all, instead of the previous ones. */
+    void chooseEvacuatedRegions(long maxUsedBytes) {
+        Map<Long, Long> freeBytesByRegion = new TreeMap<>();
+        LongStream.Builder freeBlocks = LongStream.builder();
+        for (int sizeClass = 0; sizeClass < freeLists.length; sizeClass++) {
             for (long block = freeLists[sizeClass]; block != 0; block = Memory.getLong(block + NEXT_OFFSET)) {
+                freeBlocks.add(block);
+                // What is left of the previous evacuation cannot move, so its regions are filled instead.
+                if (sizeClass != EVACUATED_CLASS) {
+                    freeBytesByRegion.merge(
+                            Objects.requireNonNull(regionSizes.floorKey(block)), toBytes(getSize(block)), Long::sum);
+                }
+            }
+        }
+        List<Region> regions = new ArrayList<>();
+        freeBytesByRegion.forEach((address, freeBytes) ->
+                regions.add(new Region(address, Objects.requireNonNull(regionSizes.get(address)), freeBytes)));
+        regions.sort(Comparator.comparingDouble(region -> (double) -region.freeBytes / (double) region.byteCount));
+        LongStream.Builder bounds = LongStream.builder();
+        long remainingBytes = maxUsedBytes;
+        for (Region region : regions) {
+            if (remainingBytes > 0 && region.freeBytes >= region.byteCount / MIN_FREE_DIVISOR) {
+                bounds.add(region.address).add(region.address + region.byteCount - 1);
+                remainingBytes -= region.byteCount - region.freeBytes;
+            }
+        }
+        evacuatedBounds = bounds.build().sorted().toArray();
+        freeBlocks.build().forEach(block -> {
+            unlinkBlock(block);
+            addFreeBlock(block, getSize(block));
+        });
+    }
+
+    void releaseFreePages() {
+        releaseFreePages(EVACUATED_CLASS);
+        for (int sizeClass = getSizeClass(MIN_RELEASED_UNITS); sizeClass < freeLists.length; sizeClass++) {
+            releaseFreePages(sizeClass);
+        }
+    }
+
+    private void releaseFreePages(int sizeClass) {
+        for (long block = freeLists[sizeClass]; block != 0; block = Memory.getLong(block + NEXT_OFFSET)) {
+            if (getSize(block) >= MIN_RELEASED_UNITS) {
                 Regions.releasePages(block + UNIT_BYTES, getCapacity(block) - UNIT_BYTES);
             }
         }
@@ -137,7 +211,7 @@ final class BlockAllocator {
     private void linkBlock(long block, int size) {
         setSize(block, size);
         Native.putInt(block + PREVIOUS_SIZE_OFFSET, getPreviousSize(block) | Integer.MIN_VALUE);
-        int sizeClass = getSizeClass(size);
+        int sizeClass = isEvacuated(block) ? EVACUATED_CLASS : getSizeClass(size);
         long next = freeLists[sizeClass];
         Memory.putLong(block + NEXT_OFFSET, next);
         Memory.putLong(block + PREVIOUS_OFFSET, 0);
@@ -158,7 +232,7 @@ final class BlockAllocator {
         if (previous != 0) {
             Memory.putLong(previous + NEXT_OFFSET, next);
         } else {
-            int sizeClass = getSizeClass(getSize(block));
+            int sizeClass = freeLists[EVACUATED_CLASS] == block ? EVACUATED_CLASS : getSizeClass(getSize(block));
             freeLists[sizeClass] = next;
             nonEmptyClasses.set(sizeClass, next != 0);
         }

@@ -85,6 +85,21 @@ public final class NativeHeap implements AutoCloseable {
         }
     }
 
+    /**
+     * Stops allocating in the emptiest regions, whose blocks take about {@code maxUsedBytes}. Each returns to the system once the
+     * holders of its blocks have moved them. It ends the previous evacuation, so 0 starts none.
+     */
+    public synchronized void evacuateRegions(long maxUsedBytes) {
+        if (!isClosed) {
+            allocator.chooseEvacuatedRegions(maxUsedBytes);
+        }
+    }
+
+    /** Returns whether the holder of {@code block} should replace it with a copy. */
+    public boolean isEvacuated(long block) {
+        return allocator.isEvacuated(block);
+    }
+
     /** Returns the bytes of all blocks, with their headers. */
     public long getUsedBytes() {
         return allocator.getUsedBytes();

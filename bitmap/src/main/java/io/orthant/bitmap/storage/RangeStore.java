@@ -22,12 +22,15 @@ public final class RangeStore implements AutoCloseable {
     /** Applying a batch of at most this many pairs reads no file. */
     public static final int MAX_NON_BLOCKING_PAIR_COUNT = TagWriter.MAX_COLD_EDIT_COUNT;
 
+    private static final long MOVED_BYTES_PER_STEP = 2 << 20;
+
     private final EvictionClock evictionClock = new EvictionClock();
 
     /** The changes since the running checkpoint began, if it renumbers the rows. */
     private final List<Consumer<RangeContent>> changesToReplay = new ArrayList<>();
 
     private long replayBytes;
+    private int nextMovedPage;
     private long clockMillis;
     private RangeContent content;
     private RangeVersion version;
@@ -136,6 +139,13 @@ public final class RangeStore implements AutoCloseable {
         long[] evictedBytes = {0};
         editContent(target -> evictedBytes[0] = evictionClock.evictTags(target, targetBytes));
         return evictedBytes[0];
+    }
+
+    /** Continues moving tags out of the heap's evacuated regions, for about 1 ms. Returns whether it has visited the last tag. */
+    public boolean moveEvacuatedTags() {
+        editContent(
+                target -> nextMovedPage = target.directory.moveEvacuatedBlocks(nextMovedPage, MOVED_BYTES_PER_STEP));
+        return nextMovedPage == 0;
     }
 
     /** Returns what the last checkpoint saved, or null if there was none. */

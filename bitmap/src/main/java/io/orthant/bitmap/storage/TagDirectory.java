@@ -94,22 +94,53 @@ final class TagDirectory {
         return sum;
     }
 
+    /**
+     * Moves the evacuated pages and blocks from the page {@code fromPage} on, until about {@code maxBytes} are copied. Returns the
+     * page to continue with, or 0 at the end.
+     */
+    int moveEvacuatedBlocks(int fromPage, long maxBytes) {
+        TagEditor editor = new TagEditor(heap);
+        long movedBytes = 0;
+        for (int pageIndex = fromPage; pageIndex < pages.length; pageIndex++) {
+            if (movedBytes >= maxBytes) {
+                return pageIndex;
+            }
+            if (heap.isEvacuated(pages[pageIndex])) {
+                copyPage(pageIndex);
+                movedBytes += PAGE_BYTES;
+            }
+            for (int index = 0; index < PAGE_ENTRIES && pages[pageIndex] != 0; index++) {
+                long handle = Entries.getHandle(locateEntry(pages[pageIndex], index));
+                if (heap.isEvacuated(Blocks.getBlock(handle))) {
+                    movedBytes += PAGE_BYTES / PAGE_ENTRIES + Blocks.getByteCount(handle);
+                    makeExclusive(pageIndex);
+                    editor.moveBlock(locateEntry(pages[pageIndex], index));
+                }
+            }
+        }
+        return 0;
+    }
+
     private void makeExclusive(int pageIndex) {
         if (pageIndex >= pages.length) {
             pages = Arrays.copyOf(pages, pageIndex + pageIndex / 4 + 1);
             isExclusive = Arrays.copyOf(isExclusive, pages.length);
         }
-        long page = pages[pageIndex];
-        if (page == 0 || heap.isShared(page)) {
-            long copy = heap.allocate(PAGE_BYTES + Blocks.ALIGNMENT_BYTES);
-            Native.fill(locateEntry(copy, 0), PAGE_BYTES, 0);
-            for (int index = 0; index < PAGE_ENTRIES && page != 0; index++) {
-                copyEntry(locateEntry(copy, index), locateEntry(page, index));
-            }
-            pages[pageIndex] = copy;
-            releasePage(page);
+        if (pages[pageIndex] == 0 || heap.isShared(pages[pageIndex])) {
+            copyPage(pageIndex);
         }
         isExclusive[pageIndex] = true;
+    }
+
+    private void copyPage(int pageIndex) {
+        long page = pages[pageIndex];
+        long copy = heap.allocate(PAGE_BYTES + Blocks.ALIGNMENT_BYTES);
+        Native.fill(locateEntry(copy, 0), PAGE_BYTES, 0);
+        for (int index = 0; index < PAGE_ENTRIES && page != 0; index++) {
+            copyEntry(locateEntry(copy, index), locateEntry(page, index));
+        }
+        pages[pageIndex] = copy;
+        releasePage(page);
     }
 
     private void copyEntry(long target, long source) {

@@ -299,6 +299,18 @@ final class TagEditor {
             Entries.setHandle(entry, Blocks.createHandle(Blocks.getBlock(old), encoding, tileCount));
             return Entries.getHandle(entry);
         }
+        return copyBlock(entry, tileCount, count);
+    }
+
+    /** Replaces the block with a copy, so that its region can be freed. */
+    void moveBlock(long entry) {
+        long handle = Entries.getHandle(entry);
+        copyBlock(entry, Blocks.getTileCount(handle), Blocks.getCount(handle));
+    }
+
+    private long copyBlock(long entry, int tileCount, int count) {
+        long old = Entries.getHandle(entry);
+        int encoding = Blocks.getEncoding(old);
         int oldCount = Blocks.getCount(old);
         int spareCount = count / SPARE_DIVISOR + (encoding == BITSET ? 0 : Entries.TAIL_CAPACITY + 1);
         if (encoding != BITSET && count - oldCount > spareCount) {

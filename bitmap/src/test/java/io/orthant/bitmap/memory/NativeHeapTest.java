@@ -31,6 +31,7 @@ class NativeHeapTest {
                     heap.release(block.address());
                 }
                 if (step % 100 == 0) {
+                    heap.evacuateRegions(random.nextInt(8 << 20));
                     heap.releaseFreePages();
                 }
             }

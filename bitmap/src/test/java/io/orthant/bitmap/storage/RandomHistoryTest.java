@@ -89,6 +89,8 @@ class RandomHistoryTest {
                 case 7 -> saveTag();
                 case 9, 10 -> store.evictTags(Long.MAX_VALUE);
                 case 8 -> {
+                    store.getHeap().evacuateRegions(Long.MAX_VALUE);
+                    store.moveEvacuatedTags();
                     oldVersion.release();
                     oldVersion = store.getVersion().retain();
                     oldModel = model.slice(IdInterval.ALL);

@@ -141,6 +141,9 @@ class RangeStoreTest {
                         Stores.finishCheckpoint(store, store.beginCheckpoint(step % 500 == 0), 0);
                         store.evictTags(Long.MAX_VALUE);
                         store.evictTags(Long.MAX_VALUE);
+                    } else if (step % 10 == 0) {
+                        store.getHeap().evacuateRegions(Long.MAX_VALUE);
+                        store.moveEvacuatedTags();
                     }
                     published.set(store.getVersion());
                 }

@@ -54,6 +54,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final SegmentFiles segmentFiles;
     private final Checkpointer checkpointer;
     private final Evictor evictor;
+    private final Defragmenter defragmenter;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
@@ -81,6 +82,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
         evictor = new Evictor(environment, checkpointer::requestCheckpoint);
+        defragmenter = new Defragmenter(environment);
         snapshotSender = new SnapshotSender(environment, transport, segmentFiles, checkpointer);
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
@@ -416,6 +418,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         snapshotSender.tick(replicas.values());
         checkpointer.startCheckpoints();
         evictor.startSweepIfDue(replicas.values());
+        defragmenter.startRoundIfDue(replicas.values());
         if (tickCount++ % Replica.TICKS_PER_SECOND == 0) {
             getRecovery().reportPosition();
             getStore().writePeerPositions();

@@ -6,6 +6,10 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,5 +35,31 @@ class MemoryPressureTest extends ReplicaHostFixture {
 
         awaitCount(0, (long) writeCount * IdSet.CHUNK_SIZE, "n1", "n2", "n3");
         heap.release(block);
+    }
+
+    @Test
+    void returnsTheFreeSpaceBetweenTags() {
+        addUsers(0, 1);
+        int tagCount = 2_000;
+        long[] everyOtherId = new long[IdSet.WORD_COUNT];
+        Arrays.fill(everyOtherId, 0x5555_5555_5555_5555L);
+        IdSet ids = new IdSet.Builder().addChunk(0, everyOtherId).build();
+        NativeHeap heap = processes.get("n1").getEnvironment().nativeHeap();
+        Applier applier = hosts.get("n1").findReplica(0).getApplier();
+        List<Long> gaps = new ArrayList<>();
+        applier.runExclusively(state -> {
+            for (int tag = 0; tag < tagCount; tag++) {
+                state.getStore()
+                        .apply(new UpdateBatch.Builder()
+                                .append(UpdateBatch.Kind.ADD, "t" + tag, ids)
+                                .build());
+                gaps.add(heap.allocate(64 << 10));
+            }
+        });
+        long digest = applier.getView().data().computeDigest();
+        gaps.forEach(heap::release);
+        assertThat(heap.getReservedBytes() - heap.getUsedBytes()).isGreaterThan(100 << 20);
+        simulation.waitUntil(() -> heap.getReservedBytes() - heap.getUsedBytes() <= 32 << 20, Duration.ofMinutes(3));
+        assertThat(applier.getView().data().computeDigest()).isEqualTo(digest);
     }
 }

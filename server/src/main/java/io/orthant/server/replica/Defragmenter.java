@@ -1,0 +1,85 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/** Returns the free space between tags to the system, by moving the tags of one replica after another out of sparse regions. */
+final class Defragmenter {
+    /** Free space up to this fraction of the used memory stays, since growing tags reuse it. */
+    private static final int FREE_DIVISOR = 16;
+
+    private static final long MIN_FREE_BYTES = 32 << 20;
+
+    /** One round moves this fraction of the used memory, which bounds what it adds before regions are freed. */
+    private static final int MOVED_DIVISOR = 16;
+
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The pause after a round that gained little, such as beside a load or a long reader. */
+    private static final long BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Environment environment;
+    private final NativeHeap heap;
+    private final Queue<Replica> unvisitedReplicas = new ArrayDeque<>();
+    private boolean isRunning;
+    private long nextRoundNanos;
+    private long initialFreeBytes;
+
+    /** The loop and one worker at a time take turns with it. */
+    private boolean isReplicaFinished;
+
+    Defragmenter(Environment environment) {
+        this.environment = environment;
+        heap = environment.nativeHeap();
+        nextRoundNanos = environment.loop().getNanoTime();
+    }
+
+    void startRoundIfDue(Collection<Replica> replicas) {
+        if (!isRunning
+                && environment.loop().getNanoTime() - nextRoundNanos >= 0
+                && getFreeBytes() > Math.max(MIN_FREE_BYTES, heap.getUsedBytes() / FREE_DIVISOR)) {
+            isRunning = true;
+            initialFreeBytes = getFreeBytes();
+            unvisitedReplicas.addAll(replicas);
+            environment.workers().execute(Priority.BACKGROUND, () -> {
+                heap.evacuateRegions(heap.getUsedBytes() / MOVED_DIVISOR);
+                environment.loop().execute(this::moveTags);
+            });
+        }
+    }
+
+    private void moveTags() {
+        Replica replica = unvisitedReplicas.peek();
+        if (replica == null) {
+            isRunning = false;
+            boolean hasGained = initialFreeBytes - getFreeBytes() > initialFreeBytes / FREE_DIVISOR;
+            nextRoundNanos = environment.loop().getNanoTime() + (hasGained ? PAUSE_NANOS : BACKOFF_NANOS);
+            return;
+        }
+        replica.getApplier().runExclusively(state -> {
+            isReplicaFinished = replica.isClosed();
+            if (isReplicaFinished) {
+                finishStep();
+            } else {
+                replica.getApplier()
+                        .runOnWorker(_ -> isReplicaFinished = state.getStore().moveEvacuatedTags(), this::finishStep);
+            }
+        });
+    }
+
+    private void finishStep() {
+        if (isReplicaFinished) {
+            unvisitedReplicas.remove();
+        }
+        environment.loop().execute(this::moveTags);
+    }
+
+    private long getFreeBytes() {
+        return heap.getReservedBytes() - heap.getUsedBytes();
+    }
+}
