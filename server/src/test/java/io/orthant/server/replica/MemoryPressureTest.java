@@ -47,15 +47,18 @@ class MemoryPressureTest extends ReplicaHostFixture {
         NativeHeap heap = processes.get("n1").getEnvironment().nativeHeap();
         Applier applier = hosts.get("n1").findReplica(0).getApplier();
         List<Long> gaps = new ArrayList<>();
-        applier.runExclusively(state -> {
-            for (int tag = 0; tag < tagCount; tag++) {
-                state.getStore()
-                        .apply(new UpdateBatch.Builder()
-                                .append(UpdateBatch.Kind.ADD, "t" + tag, ids)
-                                .build());
-                gaps.add(heap.allocate(64 << 10));
+        for (int tag = 0; tag < tagCount; tag++) {
+            UpdateBatch batch = new UpdateBatch.Builder()
+                    .append(UpdateBatch.Kind.ADD, "t" + tag, ids)
+                    .build();
+            for (ReplicaHost host : hosts.values()) {
+                host.getReplicas().stream()
+                        .filter(replica -> replica.getRangeId() == 0)
+                        .forEach(replica -> replica.getApplier()
+                                .runExclusively(state -> state.getStore().apply(batch)));
             }
-        });
+            gaps.add(heap.allocate(64 << 10));
+        }
         long digest = applier.getView().data().computeDigest();
         gaps.forEach(heap::release);
         assertThat(heap.getReservedBytes() - heap.getUsedBytes()).isGreaterThan(100 << 20);
