@@ -759,6 +759,7 @@ paths:
               properties:
                 name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$" }
                 roles: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Role" } }
+                tag_prefix: { type: string, minLength: 1, description: "Limits the role write to the tags of this prefix." }
       responses:
         "200":
           description: Success.
@@ -1044,6 +1045,7 @@ components:
         name: { type: string }
         roles: { type: array, items: { $ref: "#/components/schemas/Role" } }
         created_at: { type: string, format: date-time }
+        tag_prefix: { type: string }
     Tokens:
       type: object
       required: [tokens]

@@ -19,8 +19,9 @@ export function startSession(handleRoles) {
     signInButton.hidden = !needsToken;
   };
   const loadIdentity = async (/** @type {AbortSignal} */ signal) => {
-    const { name, roles } = await getJson("identity", {}, signal);
-    getElement("identity", HTMLElement).textContent = hasToken() ? `${name} · ${roles.join(", ")}` : "";
+    const { name, roles, tag_prefix } = await getJson("identity", {}, signal);
+    const scope = tag_prefix ? ` · writes ${tag_prefix}*` : "";
+    getElement("identity", HTMLElement).textContent = hasToken() ? `${name} · ${roles.join(", ")}${scope}` : "";
     getElement("sign-out", HTMLElement).hidden = !hasToken();
     showStatus("");
     // Closing the dialog moves the focus, so the view takes it afterwards.

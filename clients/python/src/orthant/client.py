@@ -331,9 +331,14 @@ class Client:
         response = self._send(Request(Kind.SCAN, "/v1/admin/retention", None, self._timeout))
         return {rule["prefix"]: rule["max_idle_seconds"] for rule in response["rules"]}
 
-    def create_token(self, name: str, *roles: Literal["count", "export", "write", "admin"]) -> str:
-        """Return a new API token, which cannot be shown again."""
-        return str(self._run_command("/v1/admin/tokens", name=name, roles=roles)["token"])
+    def create_token(
+        self, name: str, *roles: Literal["count", "export", "write", "admin"], tag_prefix: str | None = None
+    ) -> str:
+        """Return a new API token, which cannot be shown again.
+
+        With ``tag_prefix``, it changes only tags of that prefix, and deletes no user.
+        """
+        return str(self._run_command("/v1/admin/tokens", name=name, roles=roles, tag_prefix=tag_prefix)["token"])
 
     def revoke_token(self, name: str) -> list[str]:
         """Revoke a token, and return the IDs of the nodes that have not stored the revocation yet.

@@ -8,6 +8,7 @@ import io.orthant.client.api.RevocationResponse;
 import io.orthant.client.api.StopSafety;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's layout and the operations that change it. Each operation returns once it is done. */
 public final class AdminClient {
@@ -96,10 +97,17 @@ public final class AdminClient {
 
     /** Returns a new token, which cannot be shown again. The roles are count, export, write and admin. */
     public String createToken(String name, String... roles) {
+        return createToken(name, List.of(roles), null);
+    }
+
+    /** Unless {@code tagPrefix} is null, the token changes only tags of that prefix, and deletes no user. */
+    public String createToken(String name, List<String> roles, @Nullable String tagPrefix) {
         byte[] body = run("tokens", json -> {
             json.writeStringField("name", name);
-            json.writeFieldName("roles");
-            json.writeArray(roles, 0, roles.length);
+            Bodies.writeStrings(json, "roles", roles);
+            if (tagPrefix != null) {
+                json.writeStringField("tag_prefix", tagPrefix);
+            }
         });
         return Bodies.parse(body, CreatedToken.class).token();
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -27,11 +28,18 @@ public final class TokenCommand {
                             paramLabel = "ROLE",
                             description = "count, export, write or admin. Each includes count; admin includes all.")
                     List<Role> roles,
+            @Option(
+                            names = "--tag-prefix",
+                            paramLabel = "PREFIX",
+                            description =
+                                    "With the role write: change only tags that start with this text, and delete no user.")
+                    @Nullable
+                    String tagPrefix,
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (OrthantClient client = connection.connect()) {
-            String[] roleNames = roles.stream().map(Role::getWireName).toArray(String[]::new);
-            String token = client.getAdmin().createToken(name, roleNames);
+            List<String> roleNames = roles.stream().map(Role::getWireName).toList();
+            String token = client.getAdmin().createToken(name, roleNames, tagPrefix);
             Terminal.openWriter().append(token).append('\n').flush();
         }
     }
@@ -42,14 +50,15 @@ public final class TokenCommand {
             TokenList list = client.get("/v1/admin/tokens", TokenList.class);
             output.print(
                     list,
-                    List.of("name", "roles", "created_at"),
+                    List.of("name", "roles", "created_at", "tag_prefix"),
                     list.tokens().stream()
                             .map(token -> List.of(
                                     token.name(),
                                     token.roles().stream()
                                             .map(Role::getWireName)
                                             .collect(Collectors.joining(" ")),
-                                    Objects.toString(token.createdAt(), "")))
+                                    Objects.toString(token.createdAt(), ""),
+                                    Objects.toString(token.tagPrefix(), "")))
                             .toList());
         }
     }

@@ -2,6 +2,7 @@ package io.orthant.server.ingest;
 
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.TableColumns;
+import io.orthant.server.coordinator.write.TagScope;
 import io.orthant.server.coordinator.write.WriteOptions;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,4 +24,5 @@ public record ImportOptions(
         boolean replaces,
         boolean allowsEmpty,
         WriteOptions write,
+        TagScope scope,
         BooleanSupplier isAbandoned) {}

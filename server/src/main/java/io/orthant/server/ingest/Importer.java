@@ -75,22 +75,21 @@ public final class Importer {
     private ImportResponse runImport(InputStream body, ImportOptions options, @Nullable String tag, BatchSender sender)
             throws IOException {
         try {
+            TagSet targets = tag != null
+                    ? TagSet.ofName(tag)
+                    : new TagSet(
+                            List.of(),
+                            options.columns().listTagPrefixes().stream()
+                                    .map(TagNames::normalizePrefix)
+                                    .toList());
+            options.scope().checkTags(targets);
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, sender::sendBatch);
                 return new ImportResponse(sender.finishImport(), ignoredColumns);
             }
             try (TagReplacer replacer = new TagReplacer(
-                    replaceContext,
-                    tag != null
-                            ? TagSet.ofName(tag)
-                            : new TagSet(
-                                    List.of(),
-                                    options.columns().listTagPrefixes().stream()
-                                            .map(TagNames::normalizePrefix)
-                                            .toList()),
-                    sender,
-                    options.write().timeout())) {
+                    replaceContext, targets, sender, options.write().timeout())) {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, replacer);
                 return new ImportResponse(replacer.finishReplacement(), ignoredColumns);
             }
@@ -114,21 +113,25 @@ public final class Importer {
                         admin,
                         () -> Math.max(body.getByteCount(), expandedBytes.get()),
                         sink)) {
+            ImportBatch.Sink checkedStage = batch -> {
+                options.scope().checkBatch(batch.updates());
+                stage.acceptBatch(batch);
+            };
             List<String> ignoredColumns = List.of();
             switch (format) {
-                case CSV, IDS -> ignoredColumns = readTable(content, options, tag, stage);
+                case CSV, IDS -> ignoredColumns = readTable(content, options, tag, checkedStage);
                 case PARTS ->
                     ignoredColumns = TableParts.readParts(
-                            content, stage, (part, partSink) -> readTable(part, options, tag, partSink));
+                            content, checkedStage, (part, partSink) -> readTable(part, options, tag, partSink));
                 case ROARING32, ROARING64 ->
-                    new RoaringImportReader(content, options.idScheme(), stage)
+                    new RoaringImportReader(content, options.idScheme(), checkedStage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
                 case BUNDLE ->
                     new RoaringImportReader(content, options.idScheme(), batch -> {
                                 if (options.idScheme().hasStrings()) {
                                     expandedBytes.addAndGet(batch.updates().getBytes().length);
                                 }
-                                stage.acceptBatch(batch);
+                                checkedStage.acceptBatch(batch);
                             })
                             .readBundle();
             }

@@ -7,14 +7,18 @@ import org.jspecify.annotations.Nullable;
  * The holder of a token.
  *
  * @param createdAt an ISO 8601 instant; null for the principals that no call created
+ * @param tagPrefix unless null, the holder changes only tags of this prefix, and no user
  */
 public record Principal(
-        String name, List<Role> roles, @Nullable String createdAt) {
+        String name,
+        List<Role> roles,
+        @Nullable String createdAt,
+        @Nullable String tagPrefix) {
     /** Every caller of a node that runs without authentication. */
-    public static final Principal ANONYMOUS = new Principal("anonymous", List.of(Role.ADMIN), null);
+    public static final Principal ANONYMOUS = new Principal("anonymous", List.of(Role.ADMIN), null, null);
 
     /** The holder of the token from {@link SecurityDirectory}. */
-    static final Principal BOOTSTRAP = new Principal("bootstrap", List.of(Role.ADMIN), null);
+    static final Principal BOOTSTRAP = new Principal("bootstrap", List.of(Role.ADMIN), null, null);
 
     public boolean hasRole(Role role) {
         return role == Role.COUNT || roles.contains(role) || roles.contains(Role.ADMIN);

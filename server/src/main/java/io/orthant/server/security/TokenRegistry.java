@@ -104,7 +104,8 @@ public final class TokenRegistry {
     }
 
     /** Stores the hash of {@code token}, which comes from {@link #generateToken()}. */
-    public CompletableFuture<Void> addToken(String name, String token, Collection<Role> roles, Duration timeout) {
+    public CompletableFuture<Void> addToken(
+            String name, String token, Collection<Role> roles, @Nullable String tagPrefix, Duration timeout) {
         String key = TokenTable.getKey(name, requireBootstrapHash());
         if (!NAME.matcher(name).matches()) {
             throw new OrthantException(
@@ -114,7 +115,7 @@ public final class TokenRegistry {
             throw createNameConflict(name);
         }
         Instant createdAt = Instant.ofEpochMilli(loop.getWallClockMillis()).truncatedTo(ChronoUnit.SECONDS);
-        Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt.toString());
+        Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt.toString(), tagPrefix);
         String hash = hashToken(token);
         long startNanos = loop.getNanoTime();
         return admin.updateMetadata(key, () -> encodeCreation(key, hash, principal), timeout)

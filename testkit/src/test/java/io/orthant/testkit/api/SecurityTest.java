@@ -126,6 +126,49 @@ class SecurityTest {
     }
 
     @Test
+    void tokenWithATagPrefixChangesOnlyItsTags() {
+        for (String fields : List.of(
+                "['write'], 'tag_prefix': ''",
+                "['export'], 'tag_prefix': 'a/'",
+                "['write', 'admin'], 'tag_prefix': 'a/'")) {
+            admin.post("/v1/admin/tokens", "{'name': 'ana', 'roles': " + fields + "}")
+                    .expectProblem(400, "invalid_request", "tag_prefix");
+        }
+        String token = cluster.getClient().getAdmin().createToken("ana", List.of("write"), "a/");
+        ApiClient ana = new ApiClient(http, cluster.getUrl("n2"), token);
+        assertThat(ana.get("/v1/identity").getJson().get("tag_prefix").asText()).isEqualTo("a/");
+        String tagsBefore = admin.get("/v1/tags").getText();
+
+        String update = "{'op': 'add', 'tag': 'a/own', 'user_ids': [1]}";
+        Stream.of(
+                        ana.post(
+                                "/v1/updates",
+                                "{'updates': [" + update + ", {'op': 'remove', 'tag': 'a', 'user_ids': [1]}]}"),
+                        ana.post("/v1/tags/save", "{'tag': 'a', 'expression': 'NOT a'}"),
+                        ana.post("/v1/tags/drop", "{'tag': 'a'}"),
+                        ana.post("/v1/tags/drop", "{'tags': ['a/own', 'a']}"),
+                        ana.post("/v1/tags/drop", "{'prefix': 'a'}"),
+                        ana.post("/v1/users/delete", "{'user_ids': [1]}"),
+                        ana.post("/v1/users/unsuppress", "{'user_ids': [1]}"),
+                        importText(ana, "format=csv", "user_id,tag\n1,a/own\n3,a\n"),
+                        importText(ana, "format=ids&tag=a", "3\n"),
+                        importText(ana, "format=ids&tag=a&mode=replace&allow_empty=true", ""),
+                        importText(ana, "format=csv&tag_columns=a&mode=replace&allow_empty=true", "user_id,a\n"))
+                .forEach(reply -> reply.expectProblem(403, "forbidden", "limited to the tag prefix"));
+        assertThat(admin.get("/v1/tags").getText()).isEqualTo(tagsBefore);
+
+        ana.post("/v1/updates", "{'producer_id': 'etl', 'sequence': 9, 'updates': [" + update + "]}")
+                .expectSuccess();
+        admin.post("/v1/updates", "{'producer_id': 'etl', 'sequence': 1, 'updates': [" + update + "]}")
+                .expectSuccess();
+        ana.post("/v1/tags/save", "{'tag': 'a/saved', 'expression': 'a'}").expectJson("{'count': 2}");
+        importText(ana, "format=csv", "user_id,tag\n1,a/imported\n").expectSuccess();
+        importText(ana, "format=csv&tag_columns=a/tier&mode=replace", "user_id,a/tier\n1,gold\n")
+                .expectSuccess();
+        ana.post("/v1/tags/drop", "{'prefix': 'a/'}").expectJson("{'dropped_count': 4}");
+    }
+
+    @Test
     void tokenWorksOnEveryNodeUntilItIsRevoked() {
         ApiClient local = createClient("temporary", "count");
         ApiClient remote = new ApiClient(http, cluster.getUrl("n3"), local.token());
@@ -251,6 +294,10 @@ class SecurityTest {
                 .getJson()
                 .get("token")
                 .asText());
+    }
+
+    private static ApiClient.Reply importText(ApiClient client, String query, String text) {
+        return client.send("POST", "/v1/import?" + query, text.getBytes(StandardCharsets.UTF_8));
     }
 
     private static ApiClient.Reply revokeToken(String nodeId, String name) {

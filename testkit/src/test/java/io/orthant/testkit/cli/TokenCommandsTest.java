@@ -30,6 +30,8 @@ class TokenCommandsTest {
             shell.setVariable("ORTHANT_URL", cluster.getUrl("n1"));
             shell.setVariable("ORTHANT_CA_FILE", cluster.getLauncher().getSecurityDirectory() + "/ca.pem");
             shell.setVariable("ORTHANT_TOKEN", cluster.getClient().getAdmin().createToken("operator", "admin"));
+            shell.runOrthant("token", "create", "ana", "--role", "write", "--tag-prefix", "ana/");
+            assertThat(shell.runOrthant("token", "list")).contains("ana/");
             cluster.killNode("n3");
 
             Shell.Result incomplete = shell.tryOrthant("token", "revoke", "bootstrap");

@@ -121,7 +121,7 @@ final class TokenChanges {
         node.<Void>sendRequest(
                 "create " + secret,
                 timeout,
-                core -> core.getTokens().addToken(name, secret, List.of(Role.EXPORT), timeout),
+                core -> core.getTokens().addToken(name, secret, List.of(Role.EXPORT), null, timeout),
                 (_, error) -> {
                     if (error != null) {
                         checkErrorCode(error, error.getCode() == ErrorCode.CONFLICT);

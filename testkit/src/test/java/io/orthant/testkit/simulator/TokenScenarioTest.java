@@ -210,7 +210,7 @@ class TokenScenarioTest {
     }
 
     private static CompletableFuture<Void> addToken(SimulatedNode node, String name, String token) {
-        return node.findCore().getTokens().addToken(name, token, List.of(Role.EXPORT), TIMEOUT);
+        return node.findCore().getTokens().addToken(name, token, List.of(Role.EXPORT), null, TIMEOUT);
     }
 
     private List<String> revokeToken(String name) {

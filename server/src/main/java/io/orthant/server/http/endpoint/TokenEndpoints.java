@@ -38,7 +38,8 @@ public final class TokenEndpoints {
                         List.of(),
                         Execution.AUDITED,
                         _ -> CompletableFuture.completedFuture(Map.of("tokens", tokens.listPrincipals()))),
-                ClusterEndpoints.createCommand("tokens", this::createToken, Fields.NAME, Fields.ROLES),
+                ClusterEndpoints.createCommand(
+                        "tokens", this::createToken, Fields.NAME, Fields.ROLES, Fields.TAG_PREFIX),
                 ClusterEndpoints.createCommand("tokens/revoke", this::revokeToken, Fields.NAME));
     }
 
@@ -47,8 +48,16 @@ public final class TokenEndpoints {
         if (roles.isEmpty()) {
             throw Parameters.createError("roles: expected at least one role but found none");
         }
+        String tagPrefix = parameters.find(Fields.TAG_PREFIX);
+        if (tagPrefix != null && tagPrefix.isEmpty()) {
+            throw Parameters.createError("tag_prefix: an empty prefix would allow every tag");
+        }
+        if (tagPrefix != null && (!roles.contains(Role.WRITE) || roles.contains(Role.ADMIN))) {
+            throw Parameters.createError(
+                    "tag_prefix: it limits only the role write, so roles must include write and not admin");
+        }
         String token = TokenRegistry.generateToken();
-        return tokens.addToken(parameters.require(Fields.NAME), token, roles, timeout)
+        return tokens.addToken(parameters.require(Fields.NAME), token, roles, tagPrefix, timeout)
                 .thenApply(_ -> new CreatedToken(token));
     }
 

@@ -8,6 +8,7 @@ import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.server.coordinator.tags.TagCoordinator;
+import io.orthant.server.coordinator.write.TagScope;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.http.exchange.Endpoint;
@@ -26,6 +27,7 @@ import io.orthant.server.security.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -116,17 +118,27 @@ public final class WriteEndpoints {
         if ((producerId == null) != (sequence == null)) {
             throw Parameters.createError("give both \"producer_id\" and \"sequence\", or neither");
         }
-        return new WriteOptions(
-                producerId, sequence == null ? 0 : sequence, request.getTimeout(defaultTimeout), request.getTrace());
+        return getScope(request)
+                .qualifyProducer(new WriteOptions(
+                        producerId,
+                        sequence == null ? 0 : sequence,
+                        request.getTimeout(defaultTimeout),
+                        request.getTrace()));
+    }
+
+    private static TagScope getScope(Request request) {
+        return new TagScope(Objects.requireNonNull(request.getPrincipal()).tagPrefix());
     }
 
     private CompletableFuture<?> applyUpdates(Request request) {
         Updates updates = request.getParameters().require(updatesField);
+        getScope(request).checkBatch(updates.batch());
         return writes.update(updates.batch(), getWriteOptions(request))
                 .thenApply(_ -> new UpdateResponse(updates.submittedPairCount()));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {
+        getScope(request).checkUserChange();
         IdSet userIds = request.getParameters().require(userIdsField);
         return request.getParameters().getOrDefault(Fields.SUPPRESS, false)
                 ? writes.suppressUsers(userIds, getWriteOptions(request))
@@ -134,13 +146,14 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<?> unsuppressUsers(Request request) {
+        getScope(request).checkUserChange();
         return writes.unsuppressUsers(request.getParameters().require(userIdsField), getWriteOptions(request));
     }
 
     private CompletableFuture<?> dropTags(Request request) {
-        return tagOperations
-                .dropTags(getDropTargets(request.getParameters()), getWriteOptions(request))
-                .thenApply(DropResponse::new);
+        TagSet targets = getDropTargets(request.getParameters());
+        getScope(request).checkTags(targets);
+        return tagOperations.dropTags(targets, getWriteOptions(request)).thenApply(DropResponse::new);
     }
 
     private static TagSet getDropTargets(Parameters parameters) {
@@ -168,6 +181,7 @@ public final class WriteEndpoints {
 
     private CompletableFuture<?> saveTag(Request request) {
         String tag = request.getParameters().require(Fields.TAG);
+        getScope(request).checkTag(tag);
         String expression = request.getParameters().require(Fields.EXPRESSION);
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
         return tagOperations.saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request));
@@ -183,6 +197,7 @@ public final class WriteEndpoints {
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
                 parameters.getOrDefault(Fields.ALLOW_EMPTY, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
+                getScope(request),
                 request::isDisconnected);
         return CompletableFuture.completedFuture(importer.importStream(request.getBodyStream(), options));
     }

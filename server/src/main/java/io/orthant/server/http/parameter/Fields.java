@@ -60,6 +60,7 @@ public final class Fields {
     public static final Field<Integer> NODE_COUNT = Field.ofPositiveInteger("node_count", Integer.MAX_VALUE);
     public static final Field<Long> MAX_IDLE_SECONDS =
             new Field<>("max_idle_seconds", false, parser -> JsonValues.readPositiveInteger(parser, Long.MAX_VALUE));
+    public static final Field<String> TAG_PREFIX = new Field<>("tag_prefix", true, JsonValues::readPrefix);
     public static final Field<String> NAME = Field.ofText("name");
     public static final Field<List<Role>> ROLES =
             createList("roles", parser -> JsonValues.readEnum(parser, Role.class));

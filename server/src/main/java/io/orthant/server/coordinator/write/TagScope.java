@@ -1,0 +1,70 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.codec.Checksums;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tags that a token may change. Each check throws {@code forbidden}, and takes normalized names.
+ *
+ * @param prefix null allows every write
+ */
+public record TagScope(@Nullable String prefix) {
+    public void checkTag(String tag) {
+        if (prefix != null && !tag.startsWith(prefix)) {
+            throw createError(prefix, "change the tag " + TagNames.describe(tag));
+        }
+    }
+
+    public void checkTags(TagSet tags) {
+        tags.names().forEach(this::checkTag);
+        for (String other : tags.prefixes()) {
+            if (prefix != null && !other.startsWith(prefix)) {
+                throw createError(prefix, "change all tags of the prefix " + TagNames.describe(other));
+            }
+        }
+    }
+
+    /** A deletion, or the end of a suppression, concerns every tag. */
+    public void checkUserChange() {
+        if (prefix != null) {
+            throw createError(prefix, "delete, suppress or unsuppress users");
+        }
+    }
+
+    public void checkBatch(UpdateBatch batch) {
+        for (UpdateBatch.Cursor update = batch.openCursor(); prefix != null && update.next(); ) {
+            switch (update.getKind()) {
+                case ADD, REMOVE, CLEAR, DROP -> checkTag(update.getTag());
+                case DELETE_USERS, SUPPRESS_USERS, UNSUPPRESS_USERS -> checkUserChange();
+                // Any add makes its users known too.
+                case ADD_KNOWN_USERS -> {}
+            }
+        }
+    }
+
+    /** Gives each prefix its own producer IDs, since a high sequence makes the ranges skip the writes of another with that ID. */
+    public WriteOptions qualifyProducer(WriteOptions options) {
+        if (prefix == null || options.producerId() == null) {
+            return options;
+        }
+        byte[] hash = Checksums.createSha256().digest(prefix.getBytes(StandardCharsets.UTF_8));
+        return new WriteOptions(
+                HexFormat.of().formatHex(hash, 0, Long.BYTES) + "/" + options.producerId(),
+                options.sequence(),
+                options.timeout(),
+                options.trace());
+    }
+
+    private static OrthantException createError(String prefix, String action) {
+        return new OrthantException(
+                ErrorCode.FORBIDDEN,
+                "the token is limited to the tag prefix " + TagNames.describe(prefix) + ", so it cannot " + action);
+    }
+}
