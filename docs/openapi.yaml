@@ -220,7 +220,7 @@ paths:
     post:
       operationId: applyUpdates
       tags: [Writes]
-      summary: Add users to tags and remove them
+      summary: Add users to tags, remove them, or delete them
       description: Up to 1,000,000 pairs and 64 MiB. Validated whole, applied in order, atomic within each range.
       x-role: write
       requestBody:
@@ -904,9 +904,11 @@ components:
         sequence: { $ref: "#/components/schemas/Size" }
     Update:
       type: object
-      required: [op, tag, user_ids]
+      description: "`add` and `remove` need `tag`. `delete` takes none, and removes the users from every tag and from ALL."
+      required: [op, user_ids]
       properties:
-        op: { enum: [add, remove] }
+        op: { enum: [add, remove, delete] }
+        suppress: { type: boolean, description: "Only with `delete`: also ignore every later add of these users." }
         tag: { $ref: "#/components/schemas/Tag" }
         user_ids: { type: array, items: { $ref: "#/components/schemas/UserId" } }
     UpdateCount:

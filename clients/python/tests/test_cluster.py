@@ -202,6 +202,8 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     assert client.list_users(ALL & tag("copy")).user_ids == [first_id + 2]
     client.add_users("copy", [first_id + 1])
     assert client.count("copy") == 2
+    client.apply_updates([Update("delete", None, [first_id + 1], suppress=True), Update("add", "copy", [first_id + 1])])
+    assert client.count("copy") == 1
     client.drop_tag("copy")
     with pytest.warns(orthant.UnknownTagsWarning, match="copy"):
         assert client.count("copy", allow_unknown_tags=True) == 0
@@ -249,6 +251,12 @@ def test_repeated_import_fences_the_failed_attempt(
 
 
 def test_creates_and_revokes_a_token(cluster: Cluster, client: Client) -> None:
+    limited_token = client.create_token("ana", "write", tag_prefix="ana/")
+    with (
+        Client(cluster.urls, token=limited_token, ca_file=cluster.ca_file) as ana,
+        pytest.raises(orthant.ForbiddenError, match="ana/"),
+    ):
+        ana.drop_tag("a")
     with Client(cluster.urls, token=client.create_token("analyst", "count"), ca_file=cluster.ca_file) as analyst:
         assert analyst.count(b) == len(B)
         assert client.revoke_token("analyst") == []

@@ -222,7 +222,7 @@ class Client:
 
     def apply_updates(self, updates: Iterable[Update]) -> int:
         """Apply up to 1,000,000 pairs in order, in one request. Retries take effect at most once."""
-        items = [{"op": item.op, "tag": item.tag, "user_ids": _list_ids(item.user_ids)} for item in updates]
+        items = [_encode_update(update) for update in updates]
         return int(self._write("/v1/updates", Kind.UPDATE, updates=items)["update_count"])
 
     def import_file(
@@ -390,6 +390,12 @@ class Client:
     def _send(self, request: Request) -> Any:
         with self._dispatcher.send(request) as body:
             return json.load(body)
+
+
+def _encode_update(update: Update) -> dict[str, Any]:
+    fields = {"op": update.op, "tag": update.tag, "suppress": update.suppress or None}
+    present = {name: value for name, value in fields.items() if value is not None}
+    return {**present, "user_ids": _list_ids(update.user_ids)}
 
 
 def _encode_options(from_id: int, to_id: int | None, allow_unknown_tags: bool) -> dict[str, Any]:

@@ -12,11 +12,12 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True)
 class Update:
-    """Adds users to a tag or removes them from it."""
+    """Adds users to a tag or removes them from it. ``delete`` has no tag, and acts like ``Client.delete_users``."""
 
-    op: Literal["add", "remove"]
-    tag: str
+    op: Literal["add", "remove", "delete"]
+    tag: str | None
     user_ids: Iterable[SupportsIndex | str]
+    suppress: bool = False
 
 
 @dataclass(frozen=True)

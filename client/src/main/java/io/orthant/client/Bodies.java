@@ -84,8 +84,20 @@ final class Bodies {
         json.writeArrayFieldStart("updates");
         for (Update update : updates) {
             json.writeStartObject();
-            json.writeStringField("op", update.op() == Update.Op.ADD ? "add" : "remove");
-            json.writeStringField("tag", update.tag());
+            json.writeStringField(
+                    "op",
+                    switch (update.op()) {
+                        case ADD -> "add";
+                        case REMOVE -> "remove";
+                        case DELETE, SUPPRESS -> "delete";
+                    });
+            // The server refuses a deletion with a tag, which was probably meant as a removal.
+            if (!update.op().deletesUsers() || !update.tag().isEmpty()) {
+                json.writeStringField("tag", update.tag());
+            }
+            if (update.op() == Update.Op.SUPPRESS) {
+                json.writeBooleanField("suppress", true);
+            }
             writeUserIds(json, update.userIds(), update.stringIds());
             json.writeEndObject();
         }

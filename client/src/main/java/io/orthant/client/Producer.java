@@ -65,6 +65,10 @@ public final class Producer implements AutoCloseable {
     }
 
     public void send(Update update) {
+        if (update.op().deletesUsers()) {
+            throw new IllegalArgumentException("a producer groups updates by tag, so it takes no " + update.op()
+                    + "; flush it, then call deleteUsers or suppressUsers");
+        }
         for (long userId : update.userIds()) {
             send(update.op(), update.tag(), userId);
         }

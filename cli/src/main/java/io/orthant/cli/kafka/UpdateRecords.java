@@ -31,6 +31,8 @@ final class UpdateRecords {
             check(json.nextToken() == JsonToken.START_OBJECT, "the value is not a JSON object");
             Update.Op op = null;
             String tag = null;
+            boolean hasTag = false;
+            JsonToken suppressToken = null;
             long[] userIds = null;
             List<String> stringIds = List.of();
             for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
@@ -41,8 +43,16 @@ final class UpdateRecords {
                         op = decodeOp(json.getText());
                     }
                     case "tag" -> {
-                        check(tag == null && token == JsonToken.VALUE_STRING, "tag must be one string");
-                        tag = TagNames.normalize(json.getText());
+                        check(
+                                !hasTag && (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NULL),
+                                "tag must be one string");
+                        hasTag = true;
+                        tag = token == JsonToken.VALUE_NULL ? null : TagNames.normalize(json.getText());
+                    }
+                    case "suppress" -> {
+                        // Only a deletion reads it, and refuses a repetition like any other value that is no Boolean.
+                        suppressToken = suppressToken == null ? token : JsonToken.NOT_AVAILABLE;
+                        json.skipChildren();
                     }
                     case "user_id", "user_ids" -> {
                         check(userIds == null, "user_id or user_ids occurs twice");
@@ -59,6 +69,14 @@ final class UpdateRecords {
                 }
             }
             check(json.nextToken() == null, "data follows the JSON object");
+            if (op == Update.Op.DELETE) {
+                check(tag == null, "op delete removes users from every tag, and takes no tag; for one tag, use remove");
+                check(
+                        suppressToken == null || suppressToken == JsonToken.VALUE_NULL || suppressToken.isBoolean(),
+                        "suppress must be one Boolean");
+                op = suppressToken == JsonToken.VALUE_TRUE ? Update.Op.SUPPRESS : op;
+                tag = "";
+            }
             if (op == null || tag == null || userIds == null) {
                 throw new IllegalArgumentException(
                         (op == null ? "op" : tag == null ? "tag" : "user_ids") + " is missing");
@@ -76,8 +94,10 @@ final class UpdateRecords {
         return switch (text) {
             case "add" -> Update.Op.ADD;
             case "remove" -> Update.Op.REMOVE;
+            case "delete" -> Update.Op.DELETE;
             default ->
-                throw new IllegalArgumentException("op is " + TagNames.describe(text) + "; expected add or remove");
+                throw new IllegalArgumentException(
+                        "op is " + TagNames.describe(text) + "; expected add, remove or delete");
         };
     }
 

@@ -5,7 +5,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
-/** Adds users to a tag or removes them from it. The users are those of {@code userIds} and {@code stringIds}. */
+/**
+ * Adds users to a tag, removes them from it, or deletes them. The users are those of {@code userIds} and {@code stringIds}.
+ *
+ * @param tag empty for a deletion
+ */
 public record Update(
         Op op,
         String tag,
@@ -16,7 +20,15 @@ public record Update(
         @JsonProperty("add")
         ADD,
         @JsonProperty("remove")
-        REMOVE
+        REMOVE,
+        /** Removes the users from every tag and from {@code ALL}. */
+        DELETE,
+        /** Like {@link #DELETE}, and makes the cluster ignore every later add of the users. */
+        SUPPRESS;
+
+        public boolean deletesUsers() {
+            return this == DELETE || this == SUPPRESS;
+        }
     }
 
     public Update(Op op, String tag, long[] userIds) {
@@ -46,5 +58,21 @@ public record Update(
 
     public static Update remove(String tag, long... userIds) {
         return new Update(Op.REMOVE, tag, userIds);
+    }
+
+    public static Update delete(List<String> userIds) {
+        return new Update(Op.DELETE, "", userIds);
+    }
+
+    public static Update delete(long... userIds) {
+        return new Update(Op.DELETE, "", userIds);
+    }
+
+    public static Update suppress(List<String> userIds) {
+        return new Update(Op.SUPPRESS, "", userIds);
+    }
+
+    public static Update suppress(long... userIds) {
+        return new Update(Op.SUPPRESS, "", userIds);
     }
 }

@@ -234,6 +234,15 @@ class ApiContractTest {
         writer.post("/v1/users/unsuppress", "{'user_ids': [203, 204]}").expectJson("{}");
         writer.post("/v1/updates", addition).expectJson("{'update_count': 3}");
         api.post("/v1/users", "{'expression': 'late'}").expectJson("{'user_ids': [203, 204], 'next_id': null}");
+        writer.post("/v1/updates", "{'updates': [{'op': 'delete', 'tag': 'late', 'user_ids': [203]}]}")
+                .expectProblem(400, "invalid_request", "takes no");
+        writer.post(
+                        "/v1/updates",
+                        "{'updates': [{'op': 'remove', 'tag': 'late', 'user_ids': [203], 'suppress': true}]}")
+                .expectProblem(400, "invalid_request", "needs op");
+        writer.post("/v1/updates", "{'updates': [{'op': 'delete', 'user_ids': [204]}]}")
+                .expectJson("{'update_count': 1}");
+        api.post("/v1/users", "{'expression': 'late'}").expectJson("{'user_ids': [203], 'next_id': null}");
         writer.post("/v1/tags/drop", "{'tag': 'late'}").expectJson("{'dropped_count': 1}");
         writer.post("/v1/tags/drop", "{'tag': 'caf\u00e9'}").expectJson("{'dropped_count': 1}");
         for (int day = 1; day <= 4; day++) {

@@ -149,6 +149,7 @@ class SecurityTest {
                         ana.post("/v1/tags/drop", "{'tags': ['a/own', 'a']}"),
                         ana.post("/v1/tags/drop", "{'prefix': 'a'}"),
                         ana.post("/v1/users/delete", "{'user_ids': [1]}"),
+                        ana.post("/v1/updates", "{'updates': [{'op': 'delete', 'user_ids': [1]}]}"),
                         ana.post("/v1/users/unsuppress", "{'user_ids': [1]}"),
                         importText(ana, "format=csv", "user_id,tag\n1,a/own\n3,a\n"),
                         importText(ana, "format=ids&tag=a", "3\n"),
@@ -235,6 +236,10 @@ class SecurityTest {
         exporter.post("/v1/export", "{'expression': '" + expression + "'}").expectSuccess();
         exporter.post("/v1/tags/drop", "{'tag': 'a'}").expectProblem(403, "forbidden", "write");
         admin.post("/v1/users/delete", "{'user_ids': [987654321987]}").expectJson("{}");
+        admin.post("/v1/updates", "{'updates': [{'op': 'remove', 'tag': 'a', 'user_ids': [9]}]}")
+                .expectSuccess();
+        admin.post("/v1/updates", "{'updates': [{'op': 'delete', 'user_ids': [8, 9]}]}")
+                .expectSuccess();
         List<String> events = new ArrayList<>();
         for (String line : Files.readAllLines(cluster.getDataDirectory("n1").resolve("audit.log"))) {
             JsonNode event = Json.MAPPER.readTree(line);
@@ -249,7 +254,9 @@ class SecurityTest {
                         "audited POST /v1/export succeeded {\"expression\":\"" + expression + "\"}",
                         "audited POST /v1/tags/drop forbidden {}",
                         "bootstrap POST /v1/users/delete started {\"user_ids\":\"1 IDs\"}",
-                        "bootstrap POST /v1/users/delete succeeded {\"user_ids\":\"1 IDs\"}");
+                        "bootstrap POST /v1/users/delete succeeded {\"user_ids\":\"1 IDs\"}",
+                        "bootstrap POST /v1/updates started {\"updates\":\"2 pairs, of which 2 delete users\"}",
+                        "bootstrap POST /v1/updates succeeded {\"updates\":\"2 pairs, of which 2 delete users\"}");
         try (Stream<Path> files = Files.walk(securityDirectory.getParent())) {
             for (Path file : files.filter(path -> path.toString().matches(".*\\.(log|json)"))
                     .toList()) {

@@ -50,6 +50,13 @@ record ModelWrite(
         List<Step> steps = new ArrayList<>();
         long chunkMask = random.nextInt(3) == 0 ? 0xFFL << (8 * random.nextInt(Users.CHUNK_COUNT)) : -1L;
         for (int i = random.nextInt(1, 5); i > 0; i--) {
+            if (random.nextInt(30) == 0) {
+                // As the Kafka consumer sends them, between other updates.
+                steps.add(new Step(
+                        random.nextBoolean() ? Kind.DELETE_USERS : Kind.SUPPRESS_USERS,
+                        0,
+                        random.nextLong() & random.nextLong() & random.nextLong() & chunkMask));
+            }
             // Only logs of disk format version 1 hold a CLEAR, so it never meets a concurrent staged operation.
             Kind kind = producer != Users.SHARED_PRODUCER && random.nextInt(30) == 0
                     ? Kind.CLEAR
@@ -76,7 +83,11 @@ record ModelWrite(
         UpdateBatch.Builder builder = new UpdateBatch.Builder();
         for (Step step : steps) {
             builder.append(
-                    step.kind, Users.getTagName(producer, step.tag), IdSet.of(Users.toUserIds(producer, step.users)));
+                    step.kind,
+                    step.kind == Kind.DELETE_USERS || step.kind == Kind.SUPPRESS_USERS
+                            ? UpdateBatch.NO_TAG
+                            : Users.getTagName(producer, step.tag),
+                    IdSet.of(Users.toUserIds(producer, step.users)));
         }
         if (fillerIds.length > 0) {
             builder.append(Kind.REMOVE, "filler", fillerIds, fillerIds.length);
@@ -88,6 +99,8 @@ record ModelWrite(
                 result = switch (step.kind) {
                     case ADD -> result.addUsers(step.tag, getUsers(step.users, chunk));
                     case REMOVE -> result.removeUsers(step.tag, getUsers(step.users, chunk));
+                    case DELETE_USERS -> result.deleteUsers(getUsers(step.users, chunk));
+                    case SUPPRESS_USERS -> result.suppressUsers(getUsers(step.users, chunk));
                     default -> result.withMembers(step.tag, 0);
                 };
             }

@@ -84,6 +84,33 @@ class KafkaIngestTest {
     }
 
     @Test
+    void deletesAndSuppressesUsersInTheOrderOfTheRecords(@TempDir Path directory) throws Exception {
+        broker.createTopic("erasures", 1);
+        for (String value : List.of(
+                "{'op':'add','tag':'before','user_ids':[61001,61002,61003,161004],'suppress':'ignored'}",
+                "{'op':'delete','user_id':61001}",
+                "{'op':'delete','tag':null,'user_ids':[161004,61005],'suppress':true}",
+                "{'op':'delete','tag':'before','user_id':61002}",
+                "{'op':'delete','user_id':61003,'suppress':'true'}",
+                "{'op':'delete'}",
+                "{'op':'add','tag':'after','user_ids':[61001,161004,61005]}")) {
+            broker.produceValue("erasures", 0, value.replace('\'', '"'));
+        }
+        broker.flushRecords();
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+
+        ingestToEnd("erasures", deadLetters, client::updateAsync);
+
+        assertThat(listUsers("before")).containsExactly(61_002, 61_003);
+        assertThat(listUsers("after")).containsExactly(61_001);
+        assertThat(Files.readAllLines(deadLetters))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("takes no tag"),
+                        line -> assertThat(line).contains("suppress must be one Boolean"),
+                        line -> assertThat(line).contains("user_ids is missing"));
+    }
+
+    @Test
     void lateWriteOfAnEarlierConsumerUndoesNothing() throws Exception {
         broker.createTopic("late", 1);
         broker.produceUpdate("late", 0, "add", "late", 1);

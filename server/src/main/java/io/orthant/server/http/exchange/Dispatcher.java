@@ -137,7 +137,15 @@ public final class Dispatcher {
         }
         if (endpoint.execution() == Endpoint.Execution.AUDITED) {
             recorder.auditStart(request);
+        } else if (request.getParameters().hasUserDeletion()) {
+            // Other updates are too many to audit. The audit log blocks, which this thread must not.
+            return CompletableFuture.runAsync(() -> recorder.auditStart(request), blockingExecutor)
+                    .thenCompose(_ -> callHandler(request, endpoint));
         }
+        return callHandler(request, endpoint);
+    }
+
+    private static CompletableFuture<?> callHandler(Request request, Endpoint endpoint) {
         request.getTrace().endStage(Stage.RECEIVE, System.nanoTime());
         try {
             return endpoint.handler().handleRequest(request);

@@ -22,6 +22,8 @@ public final class Fields {
 
     private static final int MAX_PAGE_SIZE = 1_000_000;
 
+    static final String UPDATES_NAME = "updates";
+
     public static final Field<Integer> TIMEOUT_MS = Field.ofPositiveInteger("timeout_ms", MAX_TIMEOUT_MILLIS);
     public static final Field<Boolean> IDS_AS_STRINGS = Field.ofBoolean("ids_as_strings");
 
@@ -69,7 +71,7 @@ public final class Fields {
 
     /** {@code scheme} is called for each request, because a node learns the ID type only when its cluster is founded. */
     public static Field<Updates> createUpdates(Supplier<IdScheme> scheme) {
-        return new Field<>("updates", false, parser -> UpdatesReader.readUpdates(parser, scheme.get()));
+        return new Field<>(UPDATES_NAME, false, parser -> UpdatesReader.readUpdates(parser, scheme.get()));
     }
 
     public static Field<IdSet> createUserIds(Supplier<IdScheme> scheme) {

@@ -187,13 +187,22 @@ public final class Parameters {
         return new IdInterval(firstId, lastId);
     }
 
+    /** Returns whether an update of the request deletes users. */
+    public boolean hasUserDeletion() {
+        return values.get(Fields.UPDATES_NAME) instanceof Updates updates && updates.deletedIdCount() > 0;
+    }
+
     /** Returns the values as text for a log. Lists of user IDs are personal data, so only their sizes appear. */
     public Map<String, Object> summarize() {
         Map<String, Object> summary = new LinkedHashMap<>();
         values.forEach((name, value) -> {
             if (value != null) {
                 String text = switch (value) {
-                    case Updates updates -> updates.submittedPairCount() + " pairs";
+                    case Updates updates ->
+                        updates.submittedPairCount() + " pairs"
+                                + (updates.deletedIdCount() == 0
+                                        ? ""
+                                        : ", of which " + updates.deletedIdCount() + " delete users");
                     case IdSet userIds -> userIds.getCardinality() + " IDs";
                     case Long lastId when name.equals(Fields.LAST_ID.name()) -> Long.toUnsignedString(lastId + 1);
                     case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);

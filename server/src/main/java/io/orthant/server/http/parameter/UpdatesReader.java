@@ -16,13 +16,14 @@ import java.util.List;
 /** Reads the {@code updates} array straight into a batch, with no object per update. */
 final class UpdatesReader {
     private static final int MAX_PAIR_COUNT = 1_000_000;
-    private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids");
+    private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids", "suppress");
 
     private final JsonParser parser;
     private final IdScheme scheme;
     private final List<StringId> stringIds = new ArrayList<>();
     private long[] userIds = new long[16];
     private int pairCount;
+    private int deletedIdCount;
 
     private UpdatesReader(JsonParser parser, IdScheme scheme) {
         this.parser = parser;
@@ -36,7 +37,7 @@ final class UpdatesReader {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             reader.readUpdate(batch);
         }
-        return new Updates(batch.build(), reader.pairCount);
+        return new Updates(batch.build(), reader.pairCount, reader.deletedIdCount);
     }
 
     static IdSet readUserIds(JsonParser parser, IdScheme scheme) throws IOException {
@@ -52,6 +53,8 @@ final class UpdatesReader {
         UpdateBatch.Kind kind = null;
         String tag = null;
         int idCount = -1;
+        Boolean suppresses = null;
+        int firstPairCount = pairCount;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
             switch (name) {
@@ -67,8 +70,23 @@ final class UpdatesReader {
                     requireFirstOccurrence(idCount < 0);
                     idCount = readIds();
                 }
+                case "suppress" -> {
+                    requireFirstOccurrence(suppresses == null);
+                    suppresses = JsonValues.readBoolean(parser);
+                }
                 default -> throw JsonValues.createUnknownFieldError(name, FIELD_NAMES);
             }
+        }
+        if (kind == UpdateBatch.Kind.DELETE_USERS) {
+            if (tag != null) {
+                throw new IllegalArgumentException(
+                        "op \"delete\" removes users from every tag, and takes no \"tag\"; for one tag, use \"remove\"");
+            }
+            tag = UpdateBatch.NO_TAG;
+            kind = Boolean.TRUE.equals(suppresses) ? UpdateBatch.Kind.SUPPRESS_USERS : kind;
+            deletedIdCount += pairCount - firstPairCount;
+        } else if (kind != null && suppresses != null) {
+            throw new IllegalArgumentException("the field \"suppress\" needs op \"delete\"");
         }
         if (kind == null || tag == null || idCount < 0) {
             String missingName = kind == null ? "op" : tag == null ? "tag" : "user_ids";
@@ -85,7 +103,8 @@ final class UpdatesReader {
         return switch (parser.getText()) {
             case "add" -> UpdateBatch.Kind.ADD;
             case "remove" -> UpdateBatch.Kind.REMOVE;
-            default -> throw JsonValues.createMismatch(parser, "\"add\" or \"remove\"");
+            case "delete" -> UpdateBatch.Kind.DELETE_USERS;
+            default -> throw JsonValues.createMismatch(parser, "\"add\", \"remove\" or \"delete\"");
         };
     }
 
