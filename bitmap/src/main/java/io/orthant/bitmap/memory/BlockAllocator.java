@@ -6,9 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -55,11 +53,21 @@ final class BlockAllocator {
     /** A fuller region is not worth evacuating. */
     private static final int MIN_FREE_DIVISOR = 16;
 
-    private record Region(long address, long byteCount, long freeBytes) {}
+    private static final class Region {
+        final long address;
+        final long byteCount;
+        long usedBytes;
+        boolean isEvacuated;
+
+        Region(long address, long byteCount) {
+            this.address = address;
+            this.byteCount = byteCount;
+        }
+    }
 
     private final long[] freeLists = new long[(Integer.SIZE - CLASS_BITS + 1) << CLASS_BITS];
     private final BitSet nonEmptyClasses = new BitSet();
-    private final NavigableMap<Long, Long> regionSizes = new TreeMap<>();
+    private final NavigableMap<Long, Region> regions = new TreeMap<>();
 
     /** The first and the last byte of each region under evacuation, ascending. */
     private volatile long[] evacuatedBounds = {};
@@ -94,13 +102,14 @@ final class BlockAllocator {
             setSize(block, size);
             linkBlock(block + toBytes(size), remainder);
         }
-        usedBytes.addAndGet(toBytes(getSize(block)));
+        addUsedBytes(findRegion(block), toBytes(getSize(block)));
         return block;
     }
 
     void free(long block) {
         int size = getSize(block);
-        usedBytes.addAndGet(-toBytes(size));
+        Region region = findRegion(block);
+        addUsedBytes(region, -toBytes(size));
         long next = block + toBytes(size);
         if (isFree(next)) {
             unlinkBlock(next);
@@ -113,22 +122,10 @@ final class BlockAllocator {
             size += getSize(previous);
             start = previous;
         }
-        addFreeBlock(start, size);
-    }
-
-    private void addFreeBlock(long start, int size) {
-        boolean isWholeRegion = getPreviousSize(start) == 0 && getSize(start + toBytes(size)) == 0;
         // The last free space stays, or one temporary block would map and unmap a region each time.
-        if (isWholeRegion
-                && (isEvacuated(start) || getReservedBytes() - getUsedBytes() - toBytes(size) >= MIN_REGION_BYTES)) {
-            long regionBytes = Objects.requireNonNull(regionSizes.remove(start - UNIT_BYTES));
-            reservedBytes.addAndGet(-regionBytes);
-            Regions.free(start - UNIT_BYTES, regionBytes);
-            // A new region may get the same address.
-            long region = start - UNIT_BYTES;
-            evacuatedBounds = Arrays.stream(evacuatedBounds)
-                    .filter(bound -> bound < region || bound >= region + regionBytes)
-                    .toArray();
+        if (region.usedBytes == 0
+                && (region.isEvacuated || getReservedBytes() - getUsedBytes() - toBytes(size) >= MIN_REGION_BYTES)) {
+            removeRegion(region);
         } else {
             linkBlock(start, size);
         }
@@ -140,37 +137,43 @@ final class BlockAllocator {
         return (~Arrays.binarySearch(evacuatedBounds, block) & 1) != 0;
     }
 
-    /** Evacuates the emptiest regions, with about {@code maxUsedBytes} in all, instead of the previous ones. */
-    void chooseEvacuatedRegions(long maxUsedBytes) {
-        Map<Long, Long> freeBytesByRegion = new TreeMap<>();
-        LongStream.Builder freeBlocks = LongStream.builder();
-        for (int sizeClass = 0; sizeClass < freeLists.length; sizeClass++) {
-            for (long block = freeLists[sizeClass]; block != 0; block = Memory.getLong(block + NEXT_OFFSET)) {
-                freeBlocks.add(block);
-                // What is left of the previous evacuation cannot move, so its regions are filled instead.
-                if (sizeClass != EVACUATED_CLASS) {
-                    freeBytesByRegion.merge(
-                            Objects.requireNonNull(regionSizes.floorKey(block)), toBytes(getSize(block)), Long::sum);
-                }
-            }
-        }
-        List<Region> regions = new ArrayList<>();
-        freeBytesByRegion.forEach((address, freeBytes) ->
-                regions.add(new Region(address, Objects.requireNonNull(regionSizes.get(address)), freeBytes)));
-        regions.sort(Comparator.comparingDouble(region -> (double) -region.freeBytes / (double) region.byteCount));
-        LongStream.Builder bounds = LongStream.builder();
+    /**
+     * Returns the addresses of the regions to toggle, so that the emptiest ones with about {@code maxUsedBytes} in all are
+     * evacuated. What is left of the previous evacuation cannot move, so its regions are filled instead.
+     */
+    List<Long> planEvacuation(long maxUsedBytes) {
+        List<Region> emptiestFirst = new ArrayList<>(regions.values());
+        emptiestFirst.sort(Comparator.comparingDouble(region -> (double) region.usedBytes / (double) region.byteCount));
+        List<Long> addresses = new ArrayList<>();
         long remainingBytes = maxUsedBytes;
-        for (Region region : regions) {
-            if (remainingBytes > 0 && region.freeBytes >= region.byteCount / MIN_FREE_DIVISOR) {
-                bounds.add(region.address).add(region.address + region.byteCount - 1);
-                remainingBytes -= region.byteCount - region.freeBytes;
+        for (Region region : emptiestFirst) {
+            boolean isSparse = region.byteCount - region.usedBytes >= region.byteCount / MIN_FREE_DIVISOR;
+            if (region.isEvacuated || (isSparse && remainingBytes > 0)) {
+                addresses.add(region.address);
+                remainingBytes -= region.isEvacuated ? 0 : region.usedBytes;
             }
         }
-        evacuatedBounds = bounds.build().sorted().toArray();
-        freeBlocks.build().forEach(block -> {
-            unlinkBlock(block);
-            addFreeBlock(block, getSize(block));
-        });
+        return addresses;
+    }
+
+    /** Starts or ends the evacuation of a region, if it still exists. */
+    void toggleEvacuation(long address) {
+        Region region = regions.get(address);
+        if (region == null) {
+            return;
+        }
+        if (region.usedBytes == 0) {
+            unlinkBlock(address + UNIT_BYTES);
+            removeRegion(region);
+            return;
+        }
+        setEvacuated(region, !region.isEvacuated);
+        for (long block = address + UNIT_BYTES; getSize(block) > 0; block += toBytes(getSize(block))) {
+            if (isFree(block)) {
+                unlinkBlock(block);
+                linkBlock(block, getSize(block));
+            }
+        }
     }
 
     void releaseFreePages() {
@@ -189,10 +192,38 @@ final class BlockAllocator {
     }
 
     void freeAll() {
-        regionSizes.forEach(Regions::free);
-        regionSizes.clear();
+        regions.values().forEach(region -> Regions.free(region.address, region.byteCount));
+        regions.clear();
         usedBytes.set(0);
         reservedBytes.set(0);
+    }
+
+    private Region findRegion(long block) {
+        return regions.floorEntry(block).getValue();
+    }
+
+    private void addUsedBytes(Region region, long byteCount) {
+        region.usedBytes += byteCount;
+        usedBytes.addAndGet(byteCount);
+    }
+
+    private void setEvacuated(Region region, boolean isEvacuated) {
+        region.isEvacuated = isEvacuated;
+        long lastByte = region.address + region.byteCount - 1;
+        LongStream others =
+                Arrays.stream(evacuatedBounds).filter(bound -> bound != region.address && bound != lastByte);
+        evacuatedBounds = (isEvacuated
+                        ? LongStream.concat(others, LongStream.of(region.address, lastByte))
+                                .sorted()
+                        : others)
+                .toArray();
+    }
+
+    private void removeRegion(Region region) {
+        setEvacuated(region, false);
+        regions.remove(region.address);
+        reservedBytes.addAndGet(-region.byteCount);
+        Regions.free(region.address, region.byteCount);
     }
 
     private long addRegion(int size) {
@@ -200,7 +231,7 @@ final class BlockAllocator {
         long regionBytes = Long.highestOneBit(Math.clamp(getReservedBytes() / 2, MIN_REGION_BYTES, maxBytes));
         regionBytes = Math.max(regionBytes, Regions.roundToPages(toBytes(size) + TRAILER_BYTES));
         long region = Regions.allocate(regionBytes);
-        regionSizes.put(region, regionBytes);
+        regions.put(region, new Region(region, regionBytes));
         reservedBytes.addAndGet(regionBytes);
         Native.fill(region, UNIT_BYTES, 0);
         Native.fill(region + regionBytes - TRAILER_BYTES, TRAILER_BYTES, 0);

@@ -1,6 +1,7 @@
 package io.orthant.bitmap.memory;
 
 import io.orthant.bitmap.kernel.Memory;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -89,9 +90,16 @@ public final class NativeHeap implements AutoCloseable {
      * Stops allocating in the emptiest regions, whose blocks take about {@code maxUsedBytes}. Each returns to the system once the
      * holders of its blocks have moved them. It ends the previous evacuation, so 0 starts none.
      */
-    public synchronized void evacuateRegions(long maxUsedBytes) {
-        if (!isClosed) {
-            allocator.chooseEvacuatedRegions(maxUsedBytes);
+    public void evacuateRegions(long maxUsedBytes) {
+        List<Long> regions;
+        synchronized (this) {
+            regions = allocator.planEvacuation(maxUsedBytes);
+        }
+        // Updates allocate in between.
+        for (long region : regions) {
+            synchronized (this) {
+                allocator.toggleEvacuation(region);
+            }
         }
     }
 
