@@ -53,7 +53,7 @@ final class BlockAllocator {
     /** A fuller region is not worth evacuating. */
     private static final int MIN_FREE_DIVISOR = 16;
 
-    private static final class Region {
+    static final class Region {
         final long address;
         final long byteCount;
         long usedBytes;
@@ -89,13 +89,36 @@ final class BlockAllocator {
         return reservedBytes.get();
     }
 
-    long allocate(long byteCount) {
-        int size = Math.max(MIN_UNITS, Math.toIntExact(Math.ceilDiv(byteCount, UNIT_BYTES) + 1));
+    /** Returns 0 if no free block is large enough. */
+    long tryAllocate(long byteCount) {
+        int size = toUnits(byteCount);
         int sizeClass = getSizeClass(size);
         if (freeLists[sizeClass] == 0 || getSize(freeLists[sizeClass]) < size) {
             sizeClass = nonEmptyClasses.nextSetBit(sizeClass + 1);
         }
-        long block = sizeClass < 0 ? addRegion(size) : freeLists[sizeClass];
+        return sizeClass < 0 ? 0 : takeBlock(freeLists[sizeClass], size);
+    }
+
+    /** Maps a region that can hold a block of {@code byteCount}. Any thread may call it. */
+    Region createRegion(long byteCount) {
+        long maxBytes = Math.max(USUAL_REGION_BYTES, getReservedBytes() / USUAL_REGION_COUNT);
+        long regionBytes = Long.highestOneBit(Math.clamp(getReservedBytes() / 2, MIN_REGION_BYTES, maxBytes));
+        regionBytes = Math.max(regionBytes, Regions.roundToPages(toBytes(toUnits(byteCount)) + TRAILER_BYTES));
+        long address = Regions.allocate(regionBytes);
+        Native.fill(address, UNIT_BYTES, 0);
+        Native.fill(address + regionBytes - TRAILER_BYTES, TRAILER_BYTES, 0);
+        return new Region(address, regionBytes);
+    }
+
+    /** Takes over a result of {@link #createRegion}, and returns its first block. */
+    long allocateInNewRegion(Region region, long byteCount) {
+        regions.put(region.address, region);
+        reservedBytes.addAndGet(region.byteCount);
+        linkBlock(region.address + UNIT_BYTES, (int) ((region.byteCount - TRAILER_BYTES) / UNIT_BYTES));
+        return takeBlock(region.address + UNIT_BYTES, toUnits(byteCount));
+    }
+
+    private long takeBlock(long block, int size) {
         unlinkBlock(block);
         int remainder = getSize(block) - size;
         if (remainder >= MIN_UNITS) {
@@ -226,19 +249,6 @@ final class BlockAllocator {
         Regions.free(region.address, region.byteCount);
     }
 
-    private long addRegion(int size) {
-        long maxBytes = Math.max(USUAL_REGION_BYTES, getReservedBytes() / USUAL_REGION_COUNT);
-        long regionBytes = Long.highestOneBit(Math.clamp(getReservedBytes() / 2, MIN_REGION_BYTES, maxBytes));
-        regionBytes = Math.max(regionBytes, Regions.roundToPages(toBytes(size) + TRAILER_BYTES));
-        long region = Regions.allocate(regionBytes);
-        regions.put(region, new Region(region, regionBytes));
-        reservedBytes.addAndGet(regionBytes);
-        Native.fill(region, UNIT_BYTES, 0);
-        Native.fill(region + regionBytes - TRAILER_BYTES, TRAILER_BYTES, 0);
-        linkBlock(region + UNIT_BYTES, (int) ((regionBytes - TRAILER_BYTES) / UNIT_BYTES));
-        return region + UNIT_BYTES;
-    }
-
     private void linkBlock(long block, int size) {
         setSize(block, size);
         Native.putInt(block + PREVIOUS_SIZE_OFFSET, getPreviousSize(block) | Integer.MIN_VALUE);
@@ -290,6 +300,10 @@ final class BlockAllocator {
     private static int getSizeClass(int size) {
         int shift = Math.max(0, Integer.SIZE - 1 - CLASS_BITS - Integer.numberOfLeadingZeros(size));
         return (shift << CLASS_BITS) + (size >>> shift);
+    }
+
+    private static int toUnits(long byteCount) {
+        return Math.max(MIN_UNITS, Math.toIntExact(Math.ceilDiv(byteCount, UNIT_BYTES) + 1));
     }
 
     private static long toBytes(int size) {

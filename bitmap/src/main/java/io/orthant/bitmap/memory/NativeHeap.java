@@ -34,11 +34,21 @@ public final class NativeHeap implements AutoCloseable {
     }
 
     /** Returns a block with one reference and undefined content, aligned to 16 bytes. 256 readable bytes follow it. */
-    public synchronized long allocate(long byteCount) {
-        if (isClosed) {
-            throw new IllegalStateException("the native heap is closed");
+    public long allocate(long byteCount) {
+        long block;
+        synchronized (this) {
+            if (isClosed) {
+                throw new IllegalStateException("the native heap is closed");
+            }
+            block = allocator.tryAllocate(byteCount);
         }
-        long block = allocator.allocate(byteCount);
+        if (block == 0) {
+            // The page faults of a new region can take 10 ms on a virtual machine, so they happen outside the lock.
+            BlockAllocator.Region region = allocator.createRegion(byteCount);
+            synchronized (this) {
+                block = allocator.allocateInNewRegion(region, byteCount);
+            }
+        }
         Native.putInt(block + REFERENCE_COUNT_OFFSET, 1);
         return block;
     }

@@ -10,13 +10,16 @@ import java.util.concurrent.TimeUnit;
 
 /** Returns the free space between tags to the system, by moving the tags of one replica after another out of sparse regions. */
 final class Defragmenter {
-    /** Free space up to this fraction of the used memory stays, since growing tags reuse it. */
+    /** Free space up to this fraction of the recent peak stays, since growing tags reuse it. */
     private static final int FREE_DIVISOR = 16;
 
     private static final long MIN_FREE_BYTES = 32 << 20;
 
     /** One round moves this fraction of the used memory, which bounds what it adds before regions are freed. */
     private static final int MOVED_DIVISOR = 16;
+
+    /** Each checkpoint copies tags, and mapping their memory anew each time would delay updates. */
+    private static final long PEAK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -29,6 +32,9 @@ final class Defragmenter {
     private boolean isRunning;
     private long nextRoundNanos;
     private long initialFreeBytes;
+    private long windowEndNanos;
+    private long peakBytes;
+    private long previousPeakBytes;
 
     /** The loop and one worker at a time take turns with it. */
     private boolean isReplicaFinished;
@@ -37,12 +43,14 @@ final class Defragmenter {
         this.environment = environment;
         heap = environment.nativeHeap();
         nextRoundNanos = environment.loop().getNanoTime();
+        windowEndNanos = nextRoundNanos;
     }
 
     void startRoundIfDue(Collection<Replica> replicas) {
+        long neededBytes = updatePeakBytes();
         if (!isRunning
                 && environment.loop().getNanoTime() - nextRoundNanos >= 0
-                && getFreeBytes() > Math.max(MIN_FREE_BYTES, heap.getUsedBytes() / FREE_DIVISOR)) {
+                && heap.getReservedBytes() - neededBytes > Math.max(MIN_FREE_BYTES, neededBytes / FREE_DIVISOR)) {
             isRunning = true;
             initialFreeBytes = getFreeBytes();
             unvisitedReplicas.addAll(replicas);
@@ -51,6 +59,17 @@ final class Defragmenter {
                 environment.loop().execute(this::moveTags);
             });
         }
+    }
+
+    /** Returns the most memory that was in use during this window and the previous one. */
+    private long updatePeakBytes() {
+        if (environment.loop().getNanoTime() - windowEndNanos >= 0) {
+            windowEndNanos = environment.loop().getNanoTime() + PEAK_WINDOW_NANOS;
+            previousPeakBytes = peakBytes;
+            peakBytes = 0;
+        }
+        peakBytes = Math.max(peakBytes, heap.getUsedBytes());
+        return Math.max(peakBytes, previousPeakBytes);
     }
 
     private void moveTags() {
