@@ -51,8 +51,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     static final char BYTE_ORDER_MARK = '\uFEFF';
 
-    /** Any number of this many digits fits a long, and needs no overflow check. */
-    private static final int SAFE_DIGIT_COUNT = 18;
+    /** Of the largest ID. Most hashed and Snowflake IDs have as many. */
+    private static final int MAX_DIGIT_COUNT = 19;
 
     /** An integer that passed through a floating-point column and is short enough to have stayed exact. */
     private static final Pattern EXACT_DECIMAL = Pattern.compile("[0-9]{1,15}\\.0");
@@ -345,9 +345,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         return null;
     }
 
-    /** Returns the value of a short run of ASCII digits, or -1 for anything else. */
+    /** Returns the value of an ID in ASCII digits, or -1 for anything else. */
     private static long parseDigits(char[] buffer, int start, int end) {
-        if (end - start > SAFE_DIGIT_COUNT) {
+        if (end - start > MAX_DIGIT_COUNT) {
             return -1;
         }
         long value = 0;
@@ -358,7 +358,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             }
             value = value * 10 + digit;
         }
-        return value;
+        // 19 digits are below 2^64, so a value above the largest ID is negative.
+        return Math.max(-1, value);
     }
 
     private long parseUnusualUserId() throws InvalidImportException {
@@ -391,10 +392,12 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         String cause;
         if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
             cause = NOT_UTF8;
-        } else if (!isUserIdQuoted && NULL_MARKER.matcher(userIdText).matches()) {
+        } else if (!isUserIdQuoted && isNullMarker(userIdText)) {
             cause =
                     "stands for a missing value; delete the row or, if that is the ID, quote it under the header user_id";
-        } else if (!isUserIdQuoted && ROUNDED_NUMBER.matcher(userIdText).matches()) {
+        } else if (!isUserIdQuoted
+                && userIdText.indexOf('+') >= 0
+                && ROUNDED_NUMBER.matcher(userIdText).matches()) {
             cause = LOST_DIGITS;
         } else {
             try {
