@@ -81,7 +81,7 @@ with deletions are unchecked, since the checker does not know of them.
 | One drop a second | 22 | 24 |
 
 **Fragmentation.** Those runs grew the used memory from 413 to about 530 MB, and the reserved memory from about 460 to 681, 752 and 631 MB.
-So after the data grows by a quarter without a renumbering, 20 to 41% is free space between blocks. Nothing moves blocks together yet.
+So after the data grows by a quarter without a renumbering, 20 to 41% is free space between blocks. That led to [defragmentation](defragmentation.md).
 
 **Migration.** Three nodes of 9f7d320 with 216 million pairs were killed twice during the conversion. The third start served after 12 s.
 The sizes of all tags and of `ALL` matched, as they did after restoring the release's backup. On a heap of 256 MiB, tags of up to 20 million
@@ -89,8 +89,9 @@ users converted to identical exports.
 
 **Start.** One node with 5.3 GB of files served after 10.0, 9.8 and 10.0 s, with 6.5 GB resident. It had 32 cores and a warm page cache.
 
-**More data than memory.** See [the figures](../docs/performance.md#more-data-than-memory). A listing with sizes loads each tag in each range,
-so its pages exceed the default timeout. Storing each cold tag's size would not suffice, since it takes edits without being read.
+**More data than memory.** [The figures](../docs/performance.md#more-data-than-memory) are for a budget of a quarter of the data. With an eighth,
+7% of 100 counts/s timed out. Loading tags took 39% of the profile, and the node evicted 6.8 GB in a minute. A listing with sizes
+holds its version, so evictions free nothing until it ends, and it empties the cache. Storing each cold tag's size would not help, since it takes edits without being read.
 
 ## Decisions
 
@@ -107,6 +108,16 @@ The rejected options were rejected on estimates; none was built.
 | A deleted user who returns | A new row | Clearing the old row in every tag: 60,000 searches, and loading the cold ones |
 | Renumbering beside updates | Load the new file, and repeat the changes since, in IDs | Translating the edit log: it does not describe whole-tag changes |
 | The budget | Follows the available memory | A fixed fraction: unsafe with several nodes on a machine |
+
+## Structure
+
+| Package | Classes, and those in a dependency cycle, at 9f7d320 | At 877519c |
+|---|---|---|
+| `bitmap.storage` | 30, 16 | 24, 0 |
+| `server.replica` | 39, 16 | 56, 0 |
+
+`TagEditor` alone edits a block, and `TagRecord.mergeWith` alone interprets the order of files. `Replica` and the services of a node
+see `ReplicaHost` only through two interfaces.
 
 ## Tests
 
