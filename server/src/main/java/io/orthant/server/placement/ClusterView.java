@@ -43,7 +43,11 @@ public interface ClusterView {
 
     /** Returns the members in rows of whole replica groups. */
     default NodeRows getRows() {
-        return new NodeRows(getNodes(), getRoutes(IdInterval.ALL));
+        return getRows(NodeRows.DEFAULT_MIN_SIZE);
+    }
+
+    default NodeRows getRows(int minRowSize) {
+        return new NodeRows(getNodes(), getRoutes(IdInterval.ALL), minRowSize);
     }
 
     @Nullable

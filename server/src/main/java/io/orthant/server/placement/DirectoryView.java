@@ -19,6 +19,7 @@ final class DirectoryView implements ClusterView {
     private volatile boolean isReady;
     private NodeRows rows = new NodeRows(List.of(), List.of());
     private long rowsVersion = -1;
+    private int rowsMinSize;
 
     DirectoryView(Directory directory, DirectorySync sync, BooleanSupplier isNodeStarted) {
         this.directory = directory;
@@ -74,11 +75,12 @@ final class DirectoryView implements ClusterView {
 
     /** Returns the same instance until the rows change. */
     @Override
-    public NodeRows getRows() {
+    public NodeRows getRows(int minRowSize) {
         long version = directory.getSequence() + directory.getMembershipVersion();
-        if (version != rowsVersion) {
+        if (version != rowsVersion || minRowSize != rowsMinSize) {
+            rowsMinSize = minRowSize;
             rowsVersion = version;
-            NodeRows current = ClusterView.super.getRows();
+            NodeRows current = ClusterView.super.getRows(minRowSize);
             rows = current.getRows().equals(rows.getRows()) ? rows : current;
         }
         return rows;

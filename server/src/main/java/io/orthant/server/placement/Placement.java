@@ -1,5 +1,6 @@
 package io.orthant.server.placement;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
@@ -126,6 +127,11 @@ public final class Placement {
     private void handleSurvey(String senderNodeId, SurveyRequest request) {
         Controller current = findController();
         if (!request.isForController()) {
+            if (current != null) {
+                // No node reports a range during a leadership transfer, and the sender's route may predate a finished
+                // command.
+                sync.sendRoutes(senderNodeId, IdInterval.ALL);
+            }
             List<RangeInfo> ranges =
                     monitor.reportLedRanges().stream().map(RangeReport::range).toList();
             transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges));

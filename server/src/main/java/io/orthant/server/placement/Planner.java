@@ -3,9 +3,9 @@ package io.orthant.server.placement;
 import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.placement.policy.ClusterModel;
 import io.orthant.server.placement.policy.FirstPlacementPolicy;
-import io.orthant.server.placement.policy.LeaderBalancer;
+import io.orthant.server.placement.policy.GroupBalancer;
+import io.orthant.server.placement.policy.LeadershipPolicy;
 import io.orthant.server.placement.policy.RepairPolicy;
-import io.orthant.server.placement.policy.ReplicaBalancer;
 import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.placement.policy.SplitReason;
 import io.orthant.server.runtime.Environment;
@@ -87,9 +87,9 @@ final class Planner {
                         .forEach(this::requestSplit);
             } else if (!isIncomplete && !isSplitting) {
                 lastBalancingRound = roundCount;
-                LeaderBalancer.planTransfers(model);
+                LeadershipPolicy.planTransfers(model);
                 if (!commands.isOperatorActive()) {
-                    ReplicaBalancer.planMoves(model);
+                    GroupBalancer.planMoves(model);
                 }
             }
         }

@@ -10,6 +10,7 @@ import io.orthant.server.placement.policy.NodeFacts;
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.placement.policy.RangeFacts;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import io.orthant.server.placement.policy.ReplicaGroups;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -48,6 +49,7 @@ final class RangeTracker {
     private final Directory directory;
     private final NodeTracker nodes;
     private final NavigableMap<Long, TrackedRange> rangesById = new TreeMap<>();
+    private final ReplicaGroups groups = new ReplicaGroups();
 
     RangeTracker(Environment environment, Transport transport, Directory directory, NodeTracker nodes) {
         this.environment = environment;
@@ -144,6 +146,7 @@ final class RangeTracker {
             range.wasPlaced = true;
         }
         range.assignment = assignment;
+        range.stepVoterNodeIds = List.of();
         range.assignmentDeadlineNanos = environment.loop().getNanoTime() + MOVE_TIMEOUT_NANOS;
         advanceAssignment(range, assignment);
     }
@@ -162,8 +165,13 @@ final class RangeTracker {
             if (hasLostTarget || now - range.assignmentDeadlineNanos > 0) {
                 LOGGER.info("Cancelling {}: {}", assignment, hasLostTarget ? "a target is not up" : "timeout");
                 nodes.backOffLeadership(assignment.leaderNodeId());
-                range.wasPlaced &= assignment.reason() != Reason.FIRST_PLACEMENT;
+                // A range that has reached its group stays there, whichever member leads it.
+                range.wasPlaced &= assignment.reason() != Reason.FIRST_PLACEMENT || !range.isMoving();
                 range.assignment = null;
+                if (!range.hasExtraMembers()) {
+                    // The leader may still be about to add the target.
+                    sendDirective(range, voters, range.getLeaderNodeId());
+                }
             }
         }
     }
@@ -196,7 +204,7 @@ final class RangeTracker {
         }
         List<NodeFacts> nodeFacts = new ArrayList<>();
         moveSlotsByNodeId.forEach((nodeId, slotCount) -> nodeFacts.add(nodes.getFacts(nodeId, slotCount)));
-        return new ClusterModel(nodeFacts, rangeFacts);
+        return new ClusterModel(nodeFacts, rangeFacts, groups);
     }
 
     private RangeFacts createFacts(TrackedRange range, boolean isBusy) {
@@ -229,7 +237,7 @@ final class RangeTracker {
     }
 
     private void advanceAssignment(TrackedRange range, Assignment assignment) {
-        if (DirectiveExecutor.hasExactVoters(range.getConfiguration(), assignment.voterNodeIds())) {
+        if (!range.isMoving()) {
             if (range.getLeaderNodeId().equals(assignment.leaderNodeId())) {
                 range.assignment = null;
                 return;
@@ -239,8 +247,20 @@ final class RangeTracker {
                 range.assignmentDeadlineNanos = transferDeadlineNanos;
             }
         }
+        if (range.stepVoterNodeIds.isEmpty()
+                || !range.isMoving()
+                || DirectiveExecutor.hasExactVoters(range.getConfiguration(), range.stepVoterNodeIds)) {
+            range.stepVoterNodeIds = assignment.selectNextVoters(
+                    range.info.getVoterNodeIds(),
+                    range.getLeaderNodeId(),
+                    nodeId -> nodes.getFacts(nodeId, 0).zone());
+        }
+        sendDirective(range, range.stepVoterNodeIds, assignment.leaderNodeId());
+    }
+
+    private void sendDirective(TrackedRange range, List<String> voterNodeIds, String leaderNodeId) {
         List<MemberRecord> members = new ArrayList<>();
-        for (String nodeId : assignment.voterNodeIds()) {
+        for (String nodeId : voterNodeIds) {
             MemberRecord member = directory.findMember(nodeId);
             if (member != null && range.getConfiguration().findMember(nodeId) == null) {
                 members.add(member);
@@ -249,11 +269,6 @@ final class RangeTracker {
         transport.send(
                 range.getLeaderNodeId(),
                 Lane.INTERACTIVE,
-                new MoveDirective(
-                        range.getRangeId(),
-                        range.getGeneration(),
-                        assignment.voterNodeIds(),
-                        assignment.leaderNodeId(),
-                        members));
+                new MoveDirective(range.getRangeId(), range.getGeneration(), voterNodeIds, leaderNodeId, members));
     }
 }

@@ -4,6 +4,7 @@ import io.orthant.raft.Configuration;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.policy.Assignment;
 import io.orthant.server.placement.policy.ClusterModel;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class TrackedRange {
     Assignment assignment;
 
     long assignmentDeadlineNanos;
+
+    /** The voters after the current step of the assignment; empty before the first. */
+    List<String> stepVoterNodeIds = List.of();
 
     /** Balancing moves no replica before this time. */
     long pinnedUntilNanos;
@@ -59,6 +63,11 @@ final class TrackedRange {
 
     String getLeaderNodeId() {
         return Objects.requireNonNull(info.leaderNodeId());
+    }
+
+    /** Returns whether an assignment has more left to do than a leadership transfer. */
+    boolean isMoving() {
+        return assignment != null && !DirectiveExecutor.hasExactVoters(getConfiguration(), assignment.voterNodeIds());
     }
 
     /** Returns whether the range has a learner or a fourth voter. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -34,8 +35,16 @@ class ControllerTest {
         return nodeIds.collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
     }
 
-    private static Map<String, Long> countLeaders(List<RangeInfo> ranges) {
-        return countByNode(ranges.stream().map(range -> String.valueOf(range.leaderNodeId())));
+    private static Map<String, Long> countReplicas(List<RangeInfo> ranges) {
+        return countByNode(ranges.stream().flatMap(range -> range.getVoterNodeIds().stream()));
+    }
+
+    private static void assertOneLeaderPerGroup(List<RangeInfo> ranges, int groupCount) {
+        Map<Set<String>, Set<String>> leadersByVoters = ranges.stream()
+                .collect(Collectors.groupingBy(
+                        range -> Set.copyOf(range.getVoterNodeIds()),
+                        Collectors.mapping(range -> String.valueOf(range.leaderNodeId()), Collectors.toSet())));
+        assertThat(leadersByVoters.values()).hasSize(groupCount).allMatch(leaders -> leaders.size() == 1);
     }
 
     @Test
@@ -46,9 +55,9 @@ class ControllerTest {
         cluster.runFor(40);
 
         List<RangeInfo> ranges = cluster.listRanges();
-        assertThat(countLeaders(ranges).values()).hasSize(6).containsOnly(4L);
-        assertThat(countByNode(ranges.stream().flatMap(range -> range.getVoterNodeIds().stream()))
-                        .values())
+        assertOneLeaderPerGroup(ranges, 2);
+        assertThat(countReplicas(ranges).values())
+                .hasSize(6)
                 .allSatisfy(count -> assertThat(count).isBetween(10L, 15L));
         assertThat(ranges)
                 .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
@@ -56,6 +65,35 @@ class ControllerTest {
         cluster.runFor(30);
         assertThat(cluster.listRanges()).isEqualTo(ranges);
         assertThat(cluster.countUsers()).isEqualTo(24);
+    }
+
+    @Test
+    void scatteredReplicasRegroupOnline() {
+        PlacementCluster cluster = foundWithRanges(11, 9, 3, 18);
+        SplittableRandom random = new SplittableRandom(11);
+        for (RangeInfo range : cluster.listRanges()) {
+            for (String source : range.getVoterNodeIds()) {
+                String target = "n" + (Integer.parseInt(source.substring(1)) + 3 * random.nextInt(3)) % 9;
+                if (!target.equals(source)) {
+                    cluster.await(cluster.getAdmin().move(range.descriptor().getRangeId(), source, target, TIMEOUT));
+                }
+            }
+        }
+        assertThat(cluster.listRanges().stream()
+                        .map(range -> Set.copyOf(range.getVoterNodeIds()))
+                        .distinct())
+                .hasSizeGreaterThan(9);
+
+        // The next controller does not know that the ranges are pinned.
+        cluster.killNode("n0");
+        cluster.restartNode("n0");
+        cluster.runFor(60);
+
+        assertOneLeaderPerGroup(cluster.listRanges(), 3);
+        assertThat(countReplicas(cluster.listRanges()).values())
+                .hasSize(9)
+                .allSatisfy(count -> assertThat(count).isBetween(5L, 7L));
+        assertThat(cluster.countUsers()).isEqualTo(18);
     }
 
     @Test
@@ -76,6 +114,28 @@ class ControllerTest {
         assertThat(voters).hasSize(3).contains(target).doesNotContain(source);
         assertThat(cluster.listRanges().get(2).getVoterNodeIds()).isEqualTo(voters);
         assertThat(cluster.getNode(source).replicas().findReplica(2)).isNull();
+    }
+
+    @Test
+    void listingsAfterADrainOmitTheDrainedNode() {
+        for (int seed = 0; seed < 60; seed++) {
+            PlacementCluster cluster = foundWithRanges(seed, 3, 0, 4);
+            cluster.simulation
+                    .getNetwork()
+                    .setMaxLatencyNanos(Duration.ofMillis(30).toNanos());
+            cluster.addNodes(2);
+            cluster.simulation.runFor(Duration.ofMillis(10_000 + 50 * seed));
+            cluster.await(cluster.getAdmin("n0").drainNode("n1", TIMEOUT));
+
+            List<CompletableFuture<List<RangeInfo>>> listings = cluster.getRunningNodeIds().stream()
+                    .map(nodeId -> cluster.getAdmin(nodeId).listRanges())
+                    .toList();
+            for (CompletableFuture<List<RangeInfo>> listing : listings) {
+                assertThat(cluster.await(listing))
+                        .as("seed %d", seed)
+                        .noneMatch(range -> range.getVoterNodeIds().contains("n1"));
+            }
+        }
     }
 
     @Test
@@ -160,7 +220,7 @@ class ControllerTest {
         assertThat(cluster.countUsers()).isEqualTo(10);
 
         cluster.restartNode("n0");
-        cluster.waitUntil(() -> countLeaders(cluster.listRanges()).getOrDefault("n0", 0L) == 2);
+        cluster.waitUntil(() -> countReplicas(cluster.listRanges()).getOrDefault("n0", 0L) >= 5);
     }
 
     @Test
@@ -181,7 +241,8 @@ class ControllerTest {
 
         List<RangeInfo> ranges = cluster.listRanges();
         assertThat(ranges).hasSizeBetween(4, 8);
-        assertThat(countLeaders(ranges)).hasSizeGreaterThanOrEqualTo(4);
+        assertThat(countReplicas(ranges)).hasSize(5);
+        assertThat(ranges.stream().map(RangeInfo::leaderNodeId).distinct()).hasSizeGreaterThanOrEqualTo(3);
     }
 
     @Test
@@ -221,10 +282,13 @@ class ControllerTest {
                 .isLessThan(Duration.ofSeconds(15));
         List<RangeInfo> ranges = cluster.listRanges();
         assertThat(ranges).hasSize(49);
-        assertThat(countLeaders(ranges.subList(0, 48)).values()).hasSize(12).containsOnly(4L);
+        assertThat(countReplicas(ranges.subList(0, 48)).values()).hasSize(12).containsOnly(12L);
+
         assertThat(ranges)
                 .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
                         .doesNotHaveDuplicates());
+        cluster.runFor(15);
+        assertOneLeaderPerGroup(cluster.listRanges(), 4);
     }
 
     @Test

@@ -3,28 +3,35 @@ package io.orthant.server.placement.policy;
 import io.orthant.server.placement.policy.Assignment.Reason;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses all replicas of a range that is still empty, so that its data arrives where it can stay. */
+/** Chooses the group of a range that is still empty, so that its data arrives where it can stay. */
 public final class FirstPlacementPolicy {
+    /** Adjacent ranges tend to be hot together, so the group of a neighbor counts as this many ranges fuller. */
+    private static final double NEIGHBOR_PENALTY_RANGES = 0.9;
+
     private FirstPlacementPolicy() {}
 
     public static void planPlacements(ClusterModel model) {
-        List<RangeModel> unplaced = model.ranges.stream()
-                .filter(range -> range.mobility == Mobility.UNPLACED)
-                .sorted(Comparator.comparingDouble(range -> -range.bytes))
-                .toList();
         // Unplaced ranges are wherever their parent was, which must not make those nodes look loaded.
-        unplaced.forEach(range -> model.addLoad(range, -1));
+        model.ranges.stream()
+                .filter(range -> range.mobility == Mobility.UNPLACED)
+                .forEach(range -> model.addLoad(range, -1));
         List<RangeModel> postponed = new ArrayList<>();
-        for (RangeModel range : unplaced) {
-            List<NodeModel> voters = model.hasMoveSlots(range.leader, range) ? selectVoters(model, range) : List.of();
-            if (voters.size() < range.voters.size()) {
-                postponed.add(range);
-            } else {
+        for (int index = 0; index < model.ranges.size(); index++) {
+            RangeModel range = model.ranges.get(index);
+            if (range.mobility != Mobility.UNPLACED) {
+                continue;
+            }
+            List<NodeModel> group = model.hasMoveSlots(range.leader, range) ? selectGroup(model, index) : null;
+            if (group != null
+                    && range.canMoveTo(group)
+                    && range.listReceivers(group).stream().allMatch(node -> model.hasMoveSlots(node, range))) {
                 model.addLoad(range, 1);
-                model.assignRange(range, voters, voters.getFirst(), Reason.FIRST_PLACEMENT);
+                model.assignGroup(range, group, Reason.FIRST_PLACEMENT);
+            } else {
+                postponed.add(range);
             }
         }
         for (RangeModel range : postponed) {
@@ -33,18 +40,30 @@ public final class FirstPlacementPolicy {
         }
     }
 
-    /** Returns the leader first. */
-    private static List<NodeModel> selectVoters(ClusterModel model, RangeModel range) {
-        List<NodeModel> voters = new ArrayList<>();
-        // Leader costs are compared in steps of a quarter range, so that the replica load breaks near ties.
-        NodeModel next = model.activeNodes.stream()
-                .min(Comparator.comparingLong((NodeModel node) -> Math.round(4 * node.leaderCost / range.leaderCost))
-                        .thenComparingDouble(node -> TargetSelector.getLoad(model, node)))
-                .orElse(null);
-        while (next != null) {
-            voters.add(next);
-            next = voters.size() < range.voters.size() ? TargetSelector.selectTarget(model, range, voters) : null;
+    private static @Nullable List<NodeModel> selectGroup(ClusterModel model, int rangeIndex) {
+        RangeModel range = model.ranges.get(rangeIndex);
+        List<NodeModel> neighborVoters =
+                model
+                        .ranges
+                        .subList(Math.max(0, rangeIndex - 1), Math.min(model.ranges.size(), rangeIndex + 2))
+                        .stream()
+                        .filter(other -> !other.isSystem() && other.mobility != Mobility.UNPLACED)
+                        .flatMap(other -> other.voters.stream())
+                        .toList();
+        double neighborMargin = NEIGHBOR_PENALTY_RANGES * range.bytes / model.getMeanBytes();
+        List<NodeModel> best = null;
+        double lowestPenalty = Double.MAX_VALUE;
+        for (List<NodeModel> group : model.activeGroups) {
+            double penalty = 0;
+            for (NodeModel node : group) {
+                penalty += LoadPenalty.getNodeChange(
+                        model, node, range, 1, neighborVoters.contains(node) ? neighborMargin : 0);
+            }
+            if (penalty < lowestPenalty) {
+                best = group;
+                lowestPenalty = penalty;
+            }
         }
-        return voters;
+        return best;
     }
 }

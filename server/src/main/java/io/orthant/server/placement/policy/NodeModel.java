@@ -7,19 +7,16 @@ import java.util.List;
 /** A node with the load that it has once all assignments so far are carried out. */
 final class NodeModel {
     final NodeFacts facts;
-    final int cellIndex;
+    final List<List<NodeModel>> groups = new ArrayList<>();
     final List<RangeModel> ranges = new ArrayList<>();
     double leaderCost;
+    double replicaCost;
     double bytes;
     double writeRate;
     int usedMoveSlots;
 
-    /** The cost of the leaderships that the current planning round has assigned to this node. */
-    double gainedLeaderCost;
-
-    NodeModel(NodeFacts facts, int cellIndex) {
+    NodeModel(NodeFacts facts) {
         this.facts = facts;
-        this.cellIndex = cellIndex;
         this.usedMoveSlots = facts.usedMoveSlots();
     }
 
@@ -42,20 +39,12 @@ final class NodeModel {
         return peerCount;
     }
 
-    boolean sharesCellWithAny(List<NodeModel> others) {
-        for (NodeModel other : others) {
-            if (other.cellIndex == cellIndex) {
-                return true;
-            }
-        }
-        return false;
+    /** A node without a zone is a failure domain of its own. */
+    String getFailureDomain() {
+        return facts.zone().isEmpty() ? facts.nodeId() : facts.zone();
     }
 
-    int countSharedRanges(NodeModel other) {
-        int rangeCount = 0;
-        for (RangeModel range : ranges) {
-            rangeCount += range.voters.contains(other) ? 1 : 0;
-        }
-        return rangeCount;
+    static int countZones(List<NodeModel> nodes) {
+        return (int) nodes.stream().map(NodeModel::getFailureDomain).distinct().count();
     }
 }

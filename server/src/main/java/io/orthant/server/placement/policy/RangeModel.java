@@ -15,8 +15,8 @@ final class RangeModel {
     NodeModel leader;
     Mobility mobility;
 
-    /** The range's share of all work that leaders do. */
-    double leaderCost;
+    /** The range's share of all evaluation. */
+    double cost;
 
     RangeModel(RangeFacts facts, List<NodeModel> voters, NodeModel leader) {
         this.facts = facts;
@@ -37,6 +37,23 @@ final class RangeModel {
     /** Returns whether nothing is in progress and every voter is in sync, which optional changes require. */
     boolean isSettled() {
         return mobility != Mobility.BUSY && voters.stream().allMatch(this::isInSync);
+    }
+
+    boolean hasVoters(List<NodeModel> nodes) {
+        return voters.size() == nodes.size() && voters.containsAll(nodes);
+    }
+
+    boolean isOnGroup() {
+        return voters.getFirst().groups.stream().anyMatch(this::hasVoters);
+    }
+
+    boolean canMoveTo(List<NodeModel> group) {
+        return group.size() >= voters.size() && group.stream().allMatch(NodeModel::isActive);
+    }
+
+    /** Returns the nodes that need a copy if the range moves to {@code targets}. */
+    List<NodeModel> listReceivers(List<NodeModel> targets) {
+        return targets.stream().filter(node -> !voters.contains(node)).toList();
     }
 
     List<NodeModel> getVotersWithout(NodeModel excluded) {

@@ -25,14 +25,16 @@ public final class RepairPolicy {
         // If most nodes seem to be gone, the network is the likelier cause, and the rest could not hold all the data.
         boolean replacesDeadNodes = silentCount * 2 <= model.nodes.size();
         for (RangeModel range : model.ranges) {
-            if (range.mobility != Mobility.BUSY && model.hasMoveSlots(range.leader, range)) {
+            if (range.mobility != Mobility.BUSY && model.hasRepairSlots(range)) {
                 repairVoters(model, range, replacesDeadNodes);
             }
         }
         // Lost replicas get the move slots first.
         List<NodeModel> zoneRepresentatives = findZoneRepresentatives(model);
         for (RangeModel range : model.ranges) {
-            if (range.isSettled() && range.mobility != Mobility.PINNED && model.hasMoveSlots(range.leader, range)) {
+            if (range.isSettled()
+                    && range.mobility != Mobility.PINNED
+                    && model.hasBalancingSlots(range.voters, range)) {
                 repairZones(model, range, zoneRepresentatives);
             }
         }
@@ -64,8 +66,7 @@ public final class RepairPolicy {
         }
         leaving.sort(Comparator.comparing(node -> !range.isInSync(node)));
         voters.addAll(leaving.subList(0, Math.min(leaving.size(), ClusterModel.MAX_REPLICAS - voters.size())));
-        boolean isUnchanged = voters.size() == range.voters.size() && voters.containsAll(range.voters);
-        if (!isUnchanged || range.mobility == Mobility.INTERRUPTED) {
+        if (!range.hasVoters(voters) || range.mobility == Mobility.INTERRUPTED) {
             model.assignVoters(range, voters, Reason.REPAIR);
         }
     }
@@ -77,6 +78,20 @@ public final class RepairPolicy {
                         .thenComparingDouble(node -> node.bytes));
         int zonePeers = source.countZonePeers(range.voters);
         if (zonePeers == 0) {
+            return;
+        }
+        List<NodeModel> group = range.voters.stream()
+                .flatMap(node -> node.groups.stream())
+                .filter(nodes -> range.canMoveTo(nodes)
+                        && range.listReceivers(nodes).size() == 1
+                        && NodeModel.countZones(nodes) > NodeModel.countZones(range.voters))
+                .min(Comparator.comparingDouble(nodes -> LoadPenalty.getMoveChange(model, range, nodes, 0)))
+                .orElse(null);
+        if (group != null) {
+            // Any other target would need a second copy later, so the range waits for this one.
+            if (model.hasBalancingSlots(group, range)) {
+                model.assignVoters(range, group, Reason.REPAIR);
+            }
             return;
         }
         List<NodeModel> voters = range.getVotersWithout(source);

@@ -46,7 +46,7 @@ public final class SplitPolicy {
         this.rangeBytes = rangeBytes;
     }
 
-    /** Leaders balance only to within one range, so each node needs several; large clusters make do with fewer. */
+    /** Groups balance only to within one range, so each needs several; large clusters make do with fewer. */
     static double getRangesPerNode(int nodeCount) {
         return Math.clamp(1000.0 / nodeCount, 1.5, 4);
     }
@@ -68,7 +68,7 @@ public final class SplitPolicy {
         double maxCount = MAX_RANGE_FACTOR * targetCount + model.totalBytes / (FILL_FACTOR * rangeBytes);
         List<Split> splits = new ArrayList<>();
         List<RangeModel> ranges = new ArrayList<>(model.ranges);
-        ranges.sort(Comparator.comparingDouble(range -> -range.leaderCost));
+        ranges.sort(Comparator.comparingDouble(range -> -range.cost));
         for (RangeModel range : ranges) {
             if (range.isSystem() || range.mobility == Mobility.BUSY) {
                 continue;
@@ -85,8 +85,7 @@ public final class SplitPolicy {
                                 >= (rangeCount <= Math.min(2 * nodeCount, MAX_SPREAD_RANGES)
                                         ? MIN_SPREAD_BYTES
                                         : MIN_SPLIT_BYTES)
-                        && range.leaderCost * targetCount
-                                > (rangeCount < targetCount ? MAX_SIZE_FACTOR : OUTLIER_FACTOR)) {
+                        && range.cost * targetCount > (rangeCount < targetCount ? MAX_SIZE_FACTOR : OUTLIER_FACTOR)) {
                     reason = SplitReason.SIZE;
                 }
             }

@@ -5,27 +5,13 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for one more replica of a range: another zone first, then its cell, low load and existing peers. */
+/** Chooses the node for one more replica of a range: another zone first, then low load and existing peers. */
 final class TargetSelector {
     /**
-     * A node in a voter's cell is preferred to one that holds this many ranges less. During a first load, cells differ by
-     * up to three replicas per node, because each gets one leader per node at a time.
+     * A node that shares a range or a group with a voter is preferred to one with this fraction of the mean load less. So the
+     * replicas of a dead node spread over about five targets: each further one costs the leader two frames per update request.
      */
-    private static final double CELL_BONUS_RANGES = 3;
-    /**
-     * A node that already shares a range with a voter is preferred to one that holds this many ranges less. Appends and
-     * attestations between two nodes share messages, so fewer peers mean fewer messages.
-     */
-    private static final double PEER_BONUS_RANGES = 0.7;
-
-    /**
-     * The preference ends at this many shared ranges. Without a limit, nodes form disjoint triples, and the leaders and
-     * the repair of a failed node fall on only two others.
-     */
-    private static final int MAX_PREFERRED_SHARED_RANGES = 4;
-
-    /** Beyond that limit a node is avoided a little; equal loads would otherwise keep choosing the same triples. */
-    private static final double CROWDED_PEER_PENALTY_RANGES = 0.3;
+    private static final double PEER_BONUS = 0.2;
 
     private TargetSelector() {}
 
@@ -33,6 +19,7 @@ final class TargetSelector {
     static @Nullable NodeModel selectTarget(ClusterModel model, RangeModel range, List<NodeModel> otherVoters) {
         Set<NodeModel> peers = new HashSet<>();
         otherVoters.forEach(voter -> voter.ranges.forEach(shared -> peers.addAll(shared.voters)));
+        otherVoters.forEach(voter -> voter.groups.forEach(peers::addAll));
         NodeModel best = null;
         double bestScore = 0;
         int minZonePeers = Integer.MAX_VALUE;
@@ -48,13 +35,7 @@ final class TargetSelector {
             if (!model.hasMoveSlots(node, range)) {
                 continue;
             }
-            double score = getLoad(model, node);
-            if (node.sharesCellWithAny(otherVoters)) {
-                score -= CELL_BONUS_RANGES * range.bytes / model.getMeanBytes();
-            }
-            if (peers.contains(node)) {
-                score -= getPeerBonus(node, otherVoters) * range.bytes / model.getMeanBytes();
-            }
+            double score = getLoad(model, node) - (peers.contains(node) ? PEER_BONUS : 0);
             if (best == null || score < bestScore) {
                 best = node;
                 bestScore = score;
@@ -64,20 +45,7 @@ final class TargetSelector {
     }
 
     /** Returns the node's replica load, in multiples of a normal node's bytes and writes. */
-    static double getLoad(ClusterModel model, NodeModel node) {
+    private static double getLoad(ClusterModel model, NodeModel node) {
         return node.bytes / model.getMeanBytes() + node.writeRate / model.getReferenceWriteRate();
-    }
-
-    private static double getPeerBonus(NodeModel node, List<NodeModel> otherVoters) {
-        double bonusRanges = 0;
-        for (NodeModel voter : otherVoters) {
-            int sharedCount = node.countSharedRanges(voter);
-            if (sharedCount >= MAX_PREFERRED_SHARED_RANGES) {
-                bonusRanges -= CROWDED_PEER_PENALTY_RANGES;
-            } else if (sharedCount > 0) {
-                bonusRanges += PEER_BONUS_RANGES;
-            }
-        }
-        return bonusRanges;
     }
 }

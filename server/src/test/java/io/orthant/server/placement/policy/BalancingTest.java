@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -15,27 +16,15 @@ class BalancingTest {
     void firstLoadIsBalancedWithFewPeersAndNeedsFewMovesAfterwards() {
         ModelCluster cluster = new ModelCluster().addNodes(200, 3).loadRanges(800, 500_000, 1);
 
-        assertThat(cluster.getLeaderImbalance()).isLessThan(1.15);
-        assertThat(cluster.getMeanPeerCount()).isBetween(4.0, 9.0);
+        assertThat(cluster.getByteImbalance())
+                .as("the node that is in two groups")
+                .isLessThan(1.4);
+        assertThat(cluster.getMeanPeerCount()).isLessThan(2.1);
         assertThat(cluster.ranges)
                 .allSatisfy(range ->
                         assertThat(range.voters.stream().map(cluster::getZone)).doesNotHaveDuplicates());
         cluster.runUntilStable(ModelCluster::planAll);
         assertThat(cluster.copiedReplicaCount).isLessThan(50);
-    }
-
-    @Test
-    void equalRangesDoNotFormDisjointTriples() {
-        ModelCluster cluster = new ModelCluster().addNodes(9, 0);
-        for (int i = 0; i < 66; i++) {
-            cluster.addRange(RANGE_BYTES, "n0", "n1", "n2").mobility = Mobility.UNPLACED;
-            cluster.runUntilStable(FirstPlacementPolicy::planPlacements);
-        }
-
-        cluster.setCondition("n5", Condition.DOWN);
-        cluster.runUntilStable(LeaderBalancer::planTransfers);
-
-        assertThat(cluster.getLeaderImbalance()).isLessThan(1.15);
     }
 
     @Test
@@ -47,7 +36,7 @@ class BalancingTest {
 
         assertThat(cluster.getByteImbalance()).isLessThan(1.25);
         assertThat(cluster.getWriteImbalance()).isLessThan(1.4);
-        assertThat(cluster.getLeaderImbalance()).isLessThan(1.2);
+        assertThat(cluster.getLeadersByVoters().values()).hasSize(4).allMatch(leaders -> leaders.size() == 1);
         assertThat(cluster.copiedReplicaCount).as("the minimum is 108").isLessThan(135);
     }
 
@@ -66,52 +55,31 @@ class BalancingTest {
     }
 
     @Test
-    void leadersFollowMeasuredCostWhereItDiffersFromSize() {
-        ModelCluster cluster = new ModelCluster().addNodes(3, 0);
-        for (int i = 0; i < 12; i++) {
-            ModelCluster.Range range = cluster.addRange(RANGE_BYTES, "n0", "n1", "n2");
-            range.leader = "n" + i / 4;
-            range.evaluationCores = i < 3 ? 1 : 0.01;
-        }
+    void rangesOnWhichQueriesConcentrateSpreadOverGroups() {
+        ModelCluster cluster = new ModelCluster().addNodes(9, 3).loadRanges(36, 0, 5);
+        List<String> voters = cluster.ranges.getFirst().voters;
+        List<ModelCluster.Range> hotRanges = cluster.ranges.stream()
+                .filter(range -> range.voters.equals(voters))
+                .limit(3)
+                .toList();
+        cluster.ranges.forEach(range -> range.evaluationCores = hotRanges.contains(range) ? 1 : 0.01);
 
-        cluster.runUntilStable(LeaderBalancer::planTransfers);
+        cluster.runUntilStable(ModelCluster::planAll);
 
-        assertThat(cluster.ranges.subList(0, 3))
-                .extracting(range -> range.leader)
-                .doesNotHaveDuplicates();
+        assertThat(hotRanges).extracting(range -> range.voters).doesNotHaveDuplicates();
     }
 
     @Test
-    void leadershipPassesAlongAChainToANodeThatIsNoFollower() {
-        ModelCluster cluster = new ModelCluster().addNodes(4, 0);
-        cluster.addRange(RANGE_BYTES, "n0", "n1", "n2");
-        cluster.addRange(RANGE_BYTES, "n0", "n1", "n2");
-        cluster.addRange(RANGE_BYTES, "n1", "n2", "n3");
-        cluster.addRange(RANGE_BYTES, "n2", "n0", "n1");
-
-        cluster.runUntilStable(LeaderBalancer::planTransfers);
-
-        assertThat(cluster.ranges).extracting(range -> range.leader).containsExactlyInAnyOrder("n0", "n1", "n2", "n3");
-    }
-
-    @Test
-    void returningNodeGetsLeadersGraduallyAndOnlyOnceItAcceptsThem() {
-        ModelCluster cluster = new ModelCluster().addNodes(9, 0).loadRanges(72, 0, 4);
-        cluster.setCondition("n5", Condition.DOWN);
+    void leadershipGathersOnOneMemberAfterAFailureAndStaysThere() {
+        ModelCluster cluster = new ModelCluster().addNodes(3, 3).loadRanges(12, 0, 4);
+        cluster.setCondition("n0", Condition.DOWN);
+        cluster.ranges.forEach(range -> range.leader = range.rangeId < 5 ? "n1" : "n2");
         cluster.runUntilStable(ModelCluster::planAll);
-        cluster.nodes.put("n5", new NodeFacts("n5", "", Condition.ACTIVE, false, 0));
-        cluster.runUntilStable(ModelCluster::planAll);
-        assertThat(cluster.ranges).noneMatch(range -> range.leader.equals("n5"));
-
-        cluster.setCondition("n5", Condition.ACTIVE);
-        cluster.runRound(ModelCluster::planAll);
-        assertThat(cluster.ranges)
-                .filteredOn(range -> range.leader.equals("n5"))
-                .hasSize(1);
+        cluster.setCondition("n0", Condition.ACTIVE);
         cluster.runUntilStable(ModelCluster::planAll);
 
-        assertThat(cluster.getLeaderImbalance()).isLessThan(1.15);
-        assertThat(cluster.copiedReplicaCount).isZero();
+        assertThat(cluster.ranges).allMatch(range -> range.leader.equals("n2"));
+        assertThat(cluster.transferCount).isEqualTo(5);
     }
 
     @Test
@@ -122,6 +90,6 @@ class BalancingTest {
             cluster.addRange(RANGE_BYTES, "n0", "n1", "n2").laggingNodeIds = Set.of("n2");
         }
 
-        assertThat(cluster.runRound(ReplicaBalancer::planMoves)).isEmpty();
+        assertThat(cluster.runRound(GroupBalancer::planMoves)).isEmpty();
     }
 }

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** A cluster in which every assignment takes effect at once, for testing the policies at any size. */
 final class ModelCluster {
@@ -38,6 +39,7 @@ final class ModelCluster {
 
     final Map<String, NodeFacts> nodes = new LinkedHashMap<>();
     final List<Range> ranges = new ArrayList<>();
+    ReplicaGroups groups = new ReplicaGroups();
     int transferCount;
     int copiedReplicaCount;
 
@@ -108,13 +110,13 @@ final class ModelCluster {
                     range.writeRate,
                     range.evaluationCores));
         }
-        return new ClusterModel(List.copyOf(nodes.values()), facts);
+        return new ClusterModel(List.copyOf(nodes.values()), facts, groups);
     }
 
     static void planAll(ClusterModel model) {
         RepairPolicy.planRepairs(model);
-        LeaderBalancer.planTransfers(model);
-        ReplicaBalancer.planMoves(model);
+        LeadershipPolicy.planTransfers(model);
+        GroupBalancer.planMoves(model);
     }
 
     List<Assignment> runRound(Consumer<ClusterModel> policy) {
@@ -143,11 +145,7 @@ final class ModelCluster {
         throw new AssertionError("the policy still changes assignments after 500 rounds");
     }
 
-    /** Returns the bytes led by the busiest active node, in multiples of the mean. */
-    double getLeaderImbalance() {
-        return getImbalance(range -> List.of(range.leader), range -> (double) range.bytes);
-    }
-
+    /** Returns the bytes of the fullest active node, in multiples of the mean. */
     double getByteImbalance() {
         return getImbalance(range -> range.voters, range -> (double) range.bytes);
     }
@@ -167,22 +165,11 @@ final class ModelCluster {
         return (double) pairs.size() / nodes.size();
     }
 
-    NodeCells createCells() {
-        return new NodeCells(
-                List.copyOf(nodes.values()), NodeFacts::nodeId, NodeFacts::zone, NodeCells.DEFAULT_MIN_SIZE);
-    }
-
-    /** Returns the share of the ranges whose voters are all in one cell. */
-    double getSingleCellShare() {
-        NodeCells cells = createCells();
-        return (double) ranges.stream()
-                        .filter(range -> range.voters.stream()
-                                        .map(cells::getCellIndex)
-                                        .distinct()
-                                        .count()
-                                == 1)
-                        .count()
-                / ranges.size();
+    Map<Set<String>, Set<String>> getLeadersByVoters() {
+        return ranges.stream()
+                .collect(Collectors.groupingBy(
+                        range -> Set.copyOf(range.voters),
+                        Collectors.mapping(range -> range.leader, Collectors.toSet())));
     }
 
     private boolean isRunning(String nodeId) {

@@ -3,13 +3,13 @@ package io.orthant.server.placement.policy;
 import java.util.List;
 
 /**
- * Estimates each range's share of the work that leaders do, which is to evaluate counts.
+ * Estimates each range's share of the work of evaluating counts.
  *
  * <p>Most counts read every range, so the estimate is the range's size. Measured time also varies with the machine, the
  * compiler's progress and the wait for a core, and following it kept clusters splitting and moving
  * (journal/placement-policies.md). It only counts where it shows that queries concentrate on some ranges.
  */
-final class LeaderCosts {
+final class RangeCosts {
     /** A range's tag lookups cost about a quarter of a typical range's scan, whatever its size. */
     private static final double LOOKUP_COST_FRACTION = 0.25;
 
@@ -25,9 +25,9 @@ final class LeaderCosts {
     /** With this many nodes, the controller's work is estimated to equal a node's mean leader cost. */
     private static final double CONTROLLER_SATURATION_NODES = 2500;
 
-    private LeaderCosts() {}
+    private RangeCosts() {}
 
-    /** Sets the {@code leaderCost} of every range; those of the data ranges add up to 1. */
+    /** Sets the {@code cost} of every range; those of the data ranges add up to 1. */
     static void assignCosts(List<RangeModel> ranges, int nodeCount) {
         List<RangeModel> dataRanges =
                 ranges.stream().filter(range -> !range.isSystem()).toList();
@@ -35,13 +35,12 @@ final class LeaderCosts {
                 dataRanges.stream().mapToDouble(range -> range.bytes).average().orElse(0);
         for (RangeModel range : dataRanges) {
             // Lookups in a nearly empty range hit the cache.
-            range.leaderCost = range.bytes + Math.min(range.bytes, LOOKUP_COST_FRACTION * meanBytes);
+            range.cost = range.bytes + Math.min(range.bytes, LOOKUP_COST_FRACTION * meanBytes);
         }
         raiseCostsOfHotRanges(dataRanges, nodeCount);
-        double totalCost =
-                dataRanges.stream().mapToDouble(range -> range.leaderCost).sum();
+        double totalCost = dataRanges.stream().mapToDouble(range -> range.cost).sum();
         for (RangeModel range : ranges) {
-            range.leaderCost = range.isSystem() ? 1 / CONTROLLER_SATURATION_NODES : range.leaderCost / totalCost;
+            range.cost = range.isSystem() ? 1 / CONTROLLER_SATURATION_NODES : range.cost / totalCost;
         }
     }
 
@@ -56,15 +55,15 @@ final class LeaderCosts {
             return;
         }
         double[] coresPerCost = measured.stream()
-                .mapToDouble(range -> range.facts.evaluationCores() / range.leaderCost)
+                .mapToDouble(range -> range.facts.evaluationCores() / range.cost)
                 .sorted()
                 .toArray();
-        double meanCoresPerCost = totalCores
-                / measured.stream().mapToDouble(range -> range.leaderCost).sum();
+        double meanCoresPerCost =
+                totalCores / measured.stream().mapToDouble(range -> range.cost).sum();
         double noiseLimit =
                 NOISE_FACTOR * Math.max(coresPerCost[coresPerCost.length / 2], MIN_MEDIAN_FRACTION * meanCoresPerCost);
         for (RangeModel range : measured) {
-            range.leaderCost = Math.max(range.leaderCost, range.facts.evaluationCores() / noiseLimit);
+            range.cost = Math.max(range.cost, range.facts.evaluationCores() / noiseLimit);
         }
     }
 }
