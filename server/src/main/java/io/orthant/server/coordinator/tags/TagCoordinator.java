@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point of the operations on whole tags, each of which takes effect in all ranges or in none. Any thread may call
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * names must be normalized.
  */
 public final class TagCoordinator {
-    private static final int TAG_PAGE_SIZE = 4000;
 
     private final Environment environment;
     private final QueryCoordinator queries;
@@ -74,7 +72,7 @@ public final class TagCoordinator {
         TagTransaction transaction = createTransaction(new TagOperation.Drop(targets), options);
         Set<String> existingTags = new HashSet<>();
         return transaction
-                .stageOperation(_ -> collectExistingTags(targets, transaction, existingTags))
+                .stageOperationBeside(() -> collectExistingTags(targets, transaction, existingTags))
                 .thenCompose(_ -> transaction.commitOperation())
                 .thenApply(_ -> existingTags.size());
     }
@@ -123,17 +121,21 @@ public final class TagCoordinator {
                     });
         }
         for (String prefix : targets.prefixes()) {
-            reads = reads.thenCompose(_ -> collectPages(prefix, null, transaction, result));
+            reads = reads.thenCompose(_ -> collectPages(prefix, prefix, transaction, result));
         }
         return reads;
     }
 
+    /** A listing would count the members of each tag, and load the evicted ones. */
     private CompletableFuture<Void> collectPages(
-            String prefix, @Nullable String fromTag, TagTransaction transaction, Set<String> result) {
-        return queries.listTags(
-                        prefix, fromTag, TAG_PAGE_SIZE, createReadOptions(true, transaction.getRemainingTimeout()))
+            String prefix, String fromTag, TagTransaction transaction, Set<String> result) {
+        return queries.readIdleTimes(
+                        prefix,
+                        fromTag,
+                        createReadOptions(true, transaction.getRemainingTimeout())
+                                .timeoutMillis())
                 .thenCompose(page -> {
-                    page.tags().forEach(tag -> result.add(tag.tag()));
+                    result.addAll(page.secondsByTag().keySet());
                     return page.nextTag() == null
                             ? CompletableFuture.allOf()
                             : collectPages(prefix, page.nextTag(), transaction, result);

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Drives one request through the steps of {@link TagStep}. */
 final class TagTransaction {
@@ -59,14 +60,26 @@ final class TagTransaction {
      * copy. A failure aborts the operation.
      */
     CompletableFuture<Long> stageOperation(Function<WriteOptions, CompletableFuture<Void>> precondition) {
+        return lockAndRun(() -> precondition.apply(getRemainingTimeout()).thenCompose(_ -> stageInAllRanges()));
+    }
+
+    /** Like {@link #stageOperation()}, and runs {@code read} under the locks, at the same time as the staging. */
+    CompletableFuture<Long> stageOperationBeside(Supplier<CompletableFuture<Void>> read) {
+        return lockAndRun(() -> stageInAllRanges().thenCombine(read.get(), (reply, _) -> reply));
+    }
+
+    private CompletableFuture<Long> lockAndRun(Supplier<CompletableFuture<Long>> staging) {
         String producerId = options.producerId();
         TagStep.RequestId requestId = producerId == null ? null : new TagStep.RequestId(producerId, options.sequence());
         return CompletableFuture.supplyAsync(
                         () -> new TagStep.Begin(environment.random().nextLong(), operation, requestId), loop)
                 .thenCompose(begin -> acquireLocks(begin, MIN_POLL_NANOS))
                 .exceptionallyCompose(TagFailure.REJECTED::translateFailure)
-                .thenCompose(
-                        _ -> isAdmitted() ? stageInAllRanges(precondition) : CompletableFuture.completedFuture(0L));
+                .thenCompose(_ -> isAdmitted()
+                        ? CompletableFuture.allOf()
+                                .thenCompose(_ -> staging.get())
+                                .exceptionallyCompose(this::handleStagingFailure)
+                        : CompletableFuture.completedFuture(0L));
     }
 
     CompletableFuture<Void> stageMembers(UpdateBatch batch) {
@@ -154,17 +167,14 @@ final class TagTransaction {
         });
     }
 
-    private CompletableFuture<Long> stageInAllRanges(Function<WriteOptions, CompletableFuture<Void>> precondition) {
+    private CompletableFuture<Long> stageInAllRanges() {
         // With the client's producer, each range orders the operation among that producer's other requests.
-        return CompletableFuture.allOf()
-                .thenCompose(_ -> precondition.apply(getRemainingTimeout()))
-                .thenCompose(_ -> writes.applyTagStep(
-                        new TagStep.Stage(admission.operationId(), operation),
-                        new WriteOptions(
-                                options.producerId(),
-                                options.sequence(),
-                                getRemainingTimeout().timeout())))
-                .exceptionallyCompose(this::handleStagingFailure);
+        return writes.applyTagStep(
+                new TagStep.Stage(admission.operationId(), operation),
+                new WriteOptions(
+                        options.producerId(),
+                        options.sequence(),
+                        getRemainingTimeout().timeout()));
     }
 
     private CompletableFuture<Long> handleStagingFailure(Throwable failure) {
