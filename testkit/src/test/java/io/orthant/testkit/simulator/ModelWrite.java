@@ -55,7 +55,7 @@ record ModelWrite(
                 steps.add(new Step(
                         random.nextBoolean() ? Kind.DELETE_USERS : Kind.SUPPRESS_USERS,
                         0,
-                        random.nextLong() & random.nextLong() & random.nextLong() & chunkMask));
+                        random.longs(3).reduce(chunkMask, (first, second) -> first & second)));
             }
             // Only logs of disk format version 1 hold a CLEAR, so it never meets a concurrent staged operation.
             Kind kind = producer != Users.SHARED_PRODUCER && random.nextInt(30) == 0
