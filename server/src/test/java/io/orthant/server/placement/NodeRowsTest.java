@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NodeRowsTest {
     private static PlacementCluster loadCluster(int nodeCount, int zoneCount) {
         PlacementCluster cluster = PlacementCluster.found(1, nodeCount, zoneCount);
-        IdInterval interval = new IdInterval(0, 2 * nodeCount * CHUNK - 1);
+        IdInterval interval = new IdInterval(0, 2L * nodeCount * CHUNK - 1);
         cluster.await(cluster.getAdmin().prepareImport(interval, nodeCount * 200_000_000L));
         cluster.runFor(2);
         return cluster;

@@ -115,8 +115,8 @@ final class LoadRun {
     private void sendUpdate(LoadReport.Requests requests) {
         SimulatedNode node = entryNodes.get(random.nextInt(entryNodes.size()));
         Trace trace = startTrace(node);
-        UpdateBatch batch =
-                createBatch("b", random.longs(PAIRS_PER_UPDATE_AND_RANGE * rangeCount, 0, rangeCount * RANGE_SIZE));
+        UpdateBatch batch = createBatch(
+                "b", random.longs((long) PAIRS_PER_UPDATE_AND_RANGE * rangeCount, 0, rangeCount * RANGE_SIZE));
         node.sendRequest(
                 "update",
                 TIMEOUT,
