@@ -305,8 +305,8 @@ public final class LocalCluster implements AutoCloseable {
             arguments.addAll(List.of("--seeds", seeds.limit(SEED_COUNT).collect(Collectors.joining(","))));
         }
         String url = (file.secure() ? "https://" : "http://") + httpAddress;
-        List<String> command = NodeProcesses.createCommand(
-                dataDirectory, file.heap(), index, nodeCount, options.jvmOptions(), arguments);
+        List<String> command =
+                NodeProcesses.createCommand(dataDirectory, file.heap(), nodeCount, options.jvmOptions(), arguments);
         return new LocalNode(nodeId, 0, url, getNodeAddress(index), dataDirectory, command);
     }
 
@@ -332,7 +332,6 @@ public final class LocalCluster implements AutoCloseable {
                 List<String> command = NodeProcesses.createCommand(
                         node.dataDirectory(),
                         file.heap(),
-                        nodes.size(),
                         getNodes().size(),
                         options.jvmOptions(),
                         NodeProcesses.getServerArguments(node.command()));

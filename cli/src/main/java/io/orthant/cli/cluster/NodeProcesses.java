@@ -38,7 +38,6 @@ final class NodeProcesses {
     static List<String> createCommand(
             String dataDirectory,
             @Nullable String heap,
-            int nodeIndex,
             int nodeCount,
             List<String> jvmOptions,
             List<String> serverArguments)
@@ -57,7 +56,6 @@ final class NodeProcesses {
         // loops under load (journal/local-profile.md).
         int coreCount = Runtime.getRuntime().availableProcessors();
         command.add("-XX:ActiveProcessorCount=" + Math.min(coreCount, Math.max(2, Math.ceilDiv(coreCount, nodeCount))));
-        command.addAll(List.of("-Dorthant.localNodeIndex=" + nodeIndex, "-Dorthant.localNodeCount=" + nodeCount));
         command.addAll(jvmOptions);
         String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())

@@ -21,6 +21,7 @@ import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -132,16 +133,20 @@ final class BackupWorker {
         if (version != null) {
             version.retain();
         }
-        threads.execute(() -> {
-            TaskStatus status = runTask(request, version, execution);
-            if (version != null) {
-                version.release();
-            }
-            environment.loop().execute(() -> {
-                execution.status = status;
-                transport.send(nodeId, Transport.Lane.INTERACTIVE, status);
-            });
-        });
+        threads.execute(() -> environment
+                .workers()
+                .getScheduler()
+                .createAccount(Workers.Priority.BULK, 0)
+                .runInSlices(() -> {
+                    TaskStatus status = runTask(request, version, execution);
+                    if (version != null) {
+                        version.release();
+                    }
+                    environment.loop().execute(() -> {
+                        execution.status = status;
+                        transport.send(nodeId, Transport.Lane.INTERACTIVE, status);
+                    });
+                }));
         return execution;
     }
 

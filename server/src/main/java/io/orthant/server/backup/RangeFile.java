@@ -12,6 +12,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.runtime.SlicedThread;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -85,6 +86,7 @@ public final class RangeFile {
                 observer.handleBatch(batch);
                 output.writeInt(batch.getBytes().length);
                 output.write(batch.getBytes());
+                SlicedThread.chargeBytes(batch.getBytes().length);
             });
             output.writeInt(0);
             channel.force(true);
@@ -108,6 +110,8 @@ public final class RangeFile {
                 }
                 byte[] bytes = new byte[length];
                 input.readFully(bytes);
+                SlicedThread.chargeBytes(length);
+                SlicedThread.yieldIfDue();
                 UpdateBatch batch = UpdateBatch.wrap(bytes);
                 batch.checkStructure(entry.toInterval());
                 counts = counts.addCounts(ContentCounts.ofBatch(batch));
@@ -158,6 +162,7 @@ public final class RangeFile {
                             TARGET_BATCH_BYTES);
             appendUpdate(kind, tag, selection.ids());
             fromId = selection.nextId();
+            SlicedThread.yieldIfDue();
         }
     }
 

@@ -37,6 +37,7 @@ import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -63,10 +64,12 @@ public final class HttpServer implements AutoCloseable {
 
     private final EventLoopGroup threads;
     private final Channel listener;
+    private final Dispatcher dispatcher;
 
-    private HttpServer(EventLoopGroup threads, Channel listener) {
+    private HttpServer(EventLoopGroup threads, Channel listener, Dispatcher dispatcher) {
         this.threads = threads;
         this.listener = listener;
+        this.dispatcher = dispatcher;
     }
 
     /** Serves the whole API; returns once the address is bound. */
@@ -97,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
                 accessControl,
                 new RequestRecorder(auditLog, metrics, options.slowQueryThreshold()),
                 budget,
-                task -> environment.workers().execute(Workers.Priority.WRITE, task));
+                clientId -> environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, clientId));
         return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
     }
 
@@ -142,11 +145,17 @@ public final class HttpServer implements AutoCloseable {
                             + binding.cause().getMessage(),
                     binding.cause());
         }
-        return new HttpServer(threads, binding.channel());
+        return new HttpServer(threads, binding.channel(), dispatcher);
     }
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Refuses new connections, and returns whether the requests in progress have ended within {@code timeout}. */
+    public boolean drainRequests(Duration timeout) throws InterruptedException {
+        listener.close().await();
+        return dispatcher.drainRequests(timeout);
     }
 
     /** Closes all connections. Clients see a transport error for the requests in progress. */

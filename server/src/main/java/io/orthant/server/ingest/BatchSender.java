@@ -4,9 +4,9 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.read.BulkPacer;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,7 +37,7 @@ final class BatchSender {
     private record Pending(ImportBatch batch, CompletableFuture<Void> acknowledgement) {}
 
     private final WriteCoordinator writes;
-    private final BulkPacer pacer;
+    private final Account account;
     private final EventLoop loop;
     private final ImportOptions options;
     private final Deque<Pending> pendingBatches = new ArrayDeque<>();
@@ -46,7 +46,7 @@ final class BatchSender {
     private long durableCount;
     private @Nullable String durablePosition;
 
-    BatchSender(WriteCoordinator writes, BulkPacer pacer, EventLoop loop, ImportOptions options) {
+    BatchSender(WriteCoordinator writes, Account account, EventLoop loop, ImportOptions options) {
         if (options.write().sequence() > Integer.MAX_VALUE) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST,
@@ -54,7 +54,7 @@ final class BatchSender {
                             + options.write().sequence());
         }
         this.writes = writes;
-        this.pacer = pacer;
+        this.account = account;
         this.loop = loop;
         this.options = options;
     }
@@ -70,7 +70,7 @@ final class BatchSender {
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
         }
-        pacer.awaitTurn(BulkPacer.Kind.IMPORT_BATCH, batch.estimateCostNanos()).join();
+        account.awaitTurn(batch.estimateCostNanos()).join();
         WriteOptions write = createWriteOptions(sentCount++);
         pendingBatches.add(new Pending(
                 batch,

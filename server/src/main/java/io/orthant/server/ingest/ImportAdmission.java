@@ -6,6 +6,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.FairQuota;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,7 +46,7 @@ final class ImportAdmission {
 
     private final String nodeId;
     private final Disk disk;
-    private final Semaphore uploadPermits;
+    private final FairQuota uploads;
     private final Semaphore streamPermits;
     private final Semaphore runPermits;
 
@@ -54,23 +55,40 @@ final class ImportAdmission {
         disk = environment.disk();
         long budgetBytes = environment.heapBytes() / HEAP_DIVISOR;
         int maxRunningCount = Math.clamp(budgetBytes / BYTES_PER_IMPORT, 1, 32);
-        uploadPermits = new Semaphore(Math.clamp(budgetBytes / BYTES_PER_UPLOAD, 1, 1_024));
+        uploads = new FairQuota(Math.clamp(budgetBytes / BYTES_PER_UPLOAD, 1, 1_024));
         streamPermits = new Semaphore(Math.max(1, maxRunningCount / 2), true);
         runPermits = new Semaphore(maxRunningCount, true);
     }
 
-    Upload createUpload(long uploadId) {
-        return new Upload(BatchSpool.FILE_PREFIX + "body-" + uploadId);
+    /** Throws {@code overloaded} if the client has its share of the node's uploads open. */
+    synchronized Upload createUpload(long uploadId, long clientId) {
+        if (!uploads.hasRoom(clientId, 1)) {
+            throw createRefusal();
+        }
+        uploads.addAmount(clientId, 1);
+        return new Upload(BatchSpool.FILE_PREFIX + "body-" + uploadId, clientId);
+    }
+
+    private synchronized void releaseUpload(long clientId) {
+        uploads.addAmount(clientId, -1);
+    }
+
+    private OrthantException createRefusal() {
+        return new OrthantException(
+                ErrorCode.OVERLOADED,
+                "node " + nodeId + " is at its limit of concurrent imports; nothing was imported");
     }
 
     /** The permits and the temporary file of one import. */
     final class Upload implements Closeable {
         private final String fileName;
+        private final long clientId;
         private final List<Semaphore> heldPermits = new ArrayList<>();
         private final List<Integer> blockChecksums = new ArrayList<>();
         private Disk.@Nullable OutputFile file;
 
-        private Upload(String fileName) {
+        private Upload(String fileName, long clientId) {
+            this.clientId = clientId;
             this.fileName = fileName;
         }
 
@@ -80,7 +98,7 @@ final class ImportAdmission {
          * @throws OrthantException {@code overloaded} if the wait for a permit exceeds {@code timeout}
          */
         InputStream awaitAdmission(InputStream body, Duration timeout) throws IOException {
-            acquirePermit(uploadPermits, Duration.ZERO);
+
             byte[] block = body.readNBytes(BLOCK_BYTES);
             while (block.length == BLOCK_BYTES && !tryAcquirePermit(streamPermits, Duration.ZERO)) {
                 if (!tryWriteBlock(block)) {
@@ -141,9 +159,7 @@ final class ImportAdmission {
 
         private void acquirePermit(Semaphore permits, Duration timeout) {
             if (!tryAcquirePermit(permits, timeout)) {
-                throw new OrthantException(
-                        ErrorCode.OVERLOADED,
-                        "node " + nodeId + " is at its limit of concurrent imports; nothing was imported");
+                throw createRefusal();
             }
         }
 
@@ -159,6 +175,7 @@ final class ImportAdmission {
         @Override
         public void close() throws IOException {
             heldPermits.forEach(Semaphore::release);
+            releaseUpload(clientId);
             if (file != null) {
                 file.close();
                 disk.deleteFile(fileName);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaces whether the input replaces the members of {@code tag}, or of all tags of the tag columns, instead of adding to them
  * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
+ * @param clientId the client that the node charges for the work
  * @param isAbandoned returns true once the client has disconnected
  */
 public record ImportOptions(
@@ -25,4 +26,5 @@ public record ImportOptions(
         boolean allowsEmpty,
         WriteOptions write,
         TagScope scope,
+        long clientId,
         BooleanSupplier isAbandoned) {}

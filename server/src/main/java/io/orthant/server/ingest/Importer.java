@@ -8,10 +8,10 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportResponse;
-import io.orthant.server.coordinator.read.BulkPacer;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import java.io.EOFException;
@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Importer {
     private final Environment environment;
     private final WriteCoordinator writes;
-    private final BulkPacer pacer;
     private final ClusterAdmin admin;
     private final ImportAdmission admission;
     private final TagReplacer.Context replaceContext;
@@ -36,12 +35,7 @@ public final class Importer {
 
     /** Deletes the temporary files that a crash left behind. */
     public Importer(
-            Environment environment,
-            WriteCoordinator writes,
-            TagCoordinator tagOperations,
-            BulkPacer pacer,
-            ClusterAdmin admin) {
-        this.pacer = pacer;
+            Environment environment, WriteCoordinator writes, TagCoordinator tagOperations, ClusterAdmin admin) {
         this.environment = environment;
         this.writes = writes;
         this.admin = admin;
@@ -63,8 +57,9 @@ public final class Importer {
      */
     public ImportResponse importStream(InputStream body, ImportOptions options) {
         String tag = getValidTag(options);
-        BatchSender sender = new BatchSender(writes, pacer, environment.loop(), options);
-        try (ImportAdmission.Upload upload = admission.createUpload(nextImportId.getAndIncrement())) {
+        BatchSender sender = new BatchSender(writes, createAccount(options), environment.loop(), options);
+        try (ImportAdmission.Upload upload =
+                admission.createUpload(nextImportId.getAndIncrement(), options.clientId())) {
             return runImport(upload.awaitAdmission(body, options.write().timeout()), options, tag, sender);
         } catch (IOException e) {
             throw new OrthantException(
@@ -152,10 +147,14 @@ public final class Importer {
                         options.columns(),
                         options.format() == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT,
                         options.idScheme(),
-                        task -> environment.workers().execute(Workers.Priority.BULK, task),
+                        createAccount(options),
                         TableImportReader.BLOCK_BYTES,
                         sink)
                 .readRows();
+    }
+
+    private Account createAccount(ImportOptions options) {
+        return environment.workers().getScheduler().createAccount(Workers.Priority.BULK, options.clientId());
     }
 
     private static @Nullable String getValidTag(ImportOptions options) {

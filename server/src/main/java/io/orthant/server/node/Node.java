@@ -56,6 +56,9 @@ public final class Node implements AutoCloseable {
     /** A transfer takes one or two ticks. It never ends if the other voters are down or stop too. */
     private static final long TRANSFER_TIMEOUT_MILLIS = 500;
 
+    /** Enough for counts and updates. Exports and imports can take minutes, and the clients repeat them elsewhere. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
     /** Closed in reverse order of opening. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
@@ -176,18 +179,13 @@ public final class Node implements AutoCloseable {
                 core.getQueries(),
                 core.getWrites(),
                 options.backupDirectory());
-        Importer importer = new Importer(
-                environment,
-                core.getWrites(),
-                core.getTagOperations(),
-                core.getQueries().getBulkPacer(),
-                core.getAdmin());
+        Importer importer = new Importer(environment, core.getWrites(), core.getTagOperations(), core.getAdmin());
         transport.listen(addresses.nodeBind());
         loop.execute(() -> {
             core.start();
             backups.start();
         });
-        addResource(HttpServer.start(
+        HttpServer httpServer = addResource(HttpServer.start(
                 new HttpOptions(
                         addresses.httpBind(),
                         options.dataDirectory().resolve("audit.log"),
@@ -206,6 +204,7 @@ public final class Node implements AutoCloseable {
                         backups)));
         registerProcessMetrics(metrics, options.dataDirectory());
         if (!isTemporary) {
+            addResource(() -> drainRequests(httpServer));
             addResource(() -> transferLeaderships(loop, core));
         }
         LOG.info(
@@ -223,6 +222,12 @@ public final class Node implements AutoCloseable {
             LOG.info("Stopping after the transfer of all leaderships");
         } else {
             LOG.info("Stopping with leaderships that no voter took within {} ms", TRANSFER_TIMEOUT_MILLIS);
+        }
+    }
+
+    private static void drainRequests(HttpServer httpServer) throws InterruptedException {
+        if (!httpServer.drainRequests(DRAIN_TIMEOUT)) {
+            LOG.info("Stopping with requests that did not end within {} ms", DRAIN_TIMEOUT.toMillis());
         }
     }
 

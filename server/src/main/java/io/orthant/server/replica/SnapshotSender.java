@@ -8,6 +8,7 @@ import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.SlicedThread;
 import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.transport.Transport;
 import java.util.Collection;
@@ -107,7 +108,7 @@ final class SnapshotSender {
         long nowNanos = environment.loop().getNanoTime();
         pins.replaceAll((_, other) -> other.usedNanos() == pin.usedNanos() ? new Pin(other.file(), nowNanos) : other);
         pin.file().retain();
-        environment.workers().execute(Priority.BULK, () -> {
+        environment.workers().execute(Priority.BACKGROUND, () -> {
             byte[] bytes = readChunk(pin.file(), offset);
             environment.loop().execute(() -> sendChunk(nodeId, request, bytes));
         });
@@ -116,7 +117,9 @@ final class SnapshotSender {
     /** Releases {@code file}. Returns null if it is damaged. */
     private byte @Nullable [] readChunk(SegmentFile file, long offset) {
         try {
-            return file.readBytes(offset, CHUNK_BYTES);
+            byte[] bytes = file.readBytes(offset, CHUNK_BYTES);
+            SlicedThread.chargeBytes(bytes.length);
+            return bytes;
         } catch (CorruptSegmentException e) {
             segmentFiles.reportDamage(e);
             return null;

@@ -21,18 +21,16 @@ final class CpuAffinity {
     private static final class Functions {
         static final FunctionDescriptor SIGNATURE = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
         static final MethodHandle GET_AFFINITY = Libc.linkFunction("sched_getaffinity", SIGNATURE);
-        static final MethodHandle SET_AFFINITY = Libc.linkFunction("sched_setaffinity", SIGNATURE);
     }
 
     private CpuAffinity() {}
 
-    /** With few CPUs the event loop needs a priority that would starve a pinned worker, so none is pinned. */
     static boolean hasManyCpus() {
         return getCpus().cardinality() > MAX_FEW_CPUS;
     }
 
     /** Returns no CPU if the kernel is not Linux or refuses the call. */
-    static BitSet getCpus() {
+    private static BitSet getCpus() {
         if (!Libc.IS_LINUX) {
             return new BitSet();
         }
@@ -43,18 +41,11 @@ final class CpuAffinity {
         }
     }
 
-    /** Only for Linux. Has no effect if the kernel refuses {@code cpus}. */
-    static void setCpus(BitSet cpus) {
-        try (Arena arena = Arena.ofConfined()) {
-            callFunction(Functions.SET_AFFINITY, arena.allocateFrom(JAVA_LONG, cpus.toLongArray()));
-        }
-    }
-
     private static void callFunction(MethodHandle function, MemorySegment mask) {
         try {
             int _ = (int) function.invokeExact(0, mask.byteSize(), mask);
         } catch (Throwable e) {
-            throw new IllegalStateException("cannot call sched_getaffinity or sched_setaffinity", e);
+            throw new IllegalStateException("cannot call sched_getaffinity", e);
         }
     }
 }

@@ -226,6 +226,8 @@ public final class DirectoryDisk implements Disk, Closeable {
                         channel.write(source.slice(source.position(), Math.min(source.remaining(), MAX_WRITE_BYTES)));
                 source.position(source.position() + writtenBytes);
                 unsyncedBytes += writtenBytes;
+                SlicedThread.chargeBytes(writtenBytes);
+                SlicedThread.yieldIfDue();
             }
             position += byteCount;
             // Large writes would pay for the zeros without reusing them.

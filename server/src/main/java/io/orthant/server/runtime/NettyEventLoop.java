@@ -20,7 +20,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
      */
     private static final int NICENESS_WITH_FEW_CPUS = -10;
 
-    /** Twice a normal thread's share. More would starve a worker that is pinned to the same CPU. See journal/bursts.md. */
+    /** Twice a normal thread's share. More would starve a worker on the same CPU. See journal/bursts.md. */
     private static final int NICENESS_WITH_MANY_CPUS = -3;
 
     private final IoEventLoop ioLoop;

@@ -1,92 +1,91 @@
 package io.orthant.server.runtime;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * The real workers: one pool per priority. With a shared pool, a count on a machine of one or two cores would wait for
- * the end of a running task; between pools the kernel preempts.
+ * The real threads on which the {@link Scheduler} runs its slices. Each class has its own, so that a blocked task takes no
+ * thread from another class, and the kernel prefers the event loop and counts to bulk work.
  */
-public final class WorkerPools implements Workers, AutoCloseable {
+public final class WorkerPools implements Workers, Scheduler.Platform, AutoCloseable {
     /** A third of a normal thread's CPU share. A starved thread would delay every safepoint, so it is not lower. */
     private static final int LOW_PRIORITY_NICENESS = 5;
 
-    /** Background tasks block on the disk, so one long compaction must not hold up the rest. */
-    private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
-
-    /** A bulk task waits at most this long for queued counts, so that it cannot starve. */
-    private static final long MAX_BULK_DEFERRAL_NANOS = 10_000_000;
-
-    private static final long BULK_POLL_NANOS = 250_000;
+    private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
 
     private final Map<Priority, ThreadPoolExecutor> pools = new EnumMap<>(Priority.class);
-    private final Map<Priority, QueryScheduler> schedulers = new EnumMap<>(Priority.class);
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().daemon().name("orthant-scheduler").factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final Scheduler scheduler;
     private final int parallelism;
-    private final WorkerPinning pinning;
+
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile boolean isClosed;
 
     public WorkerPools(int parallelism, MeterRegistry metrics, Consumer<Throwable> fatalErrorHandler) {
         this.parallelism = parallelism;
         this.fatalErrorHandler = fatalErrorHandler;
-        // The local cluster launcher sets these properties.
-        pinning = new WorkerPinning(
-                parallelism,
-                Integer.getInteger("orthant.localNodeIndex", 0),
-                Integer.getInteger("orthant.localNodeCount", 1),
-                System::nanoTime);
+        timer.prestartAllCoreThreads();
         for (Priority priority : Priority.values()) {
-            ThreadPoolExecutor pool = startPool(priority);
-            pools.put(priority, pool);
-            Gauge.builder(
-                            "orthant.workers.queued.tasks",
-                            pool,
-                            executor -> executor.getQueue().size())
-                    .tag("priority", priority.name().toLowerCase(Locale.ROOT))
-                    .register(metrics);
+            pools.put(priority, startPool(priority));
         }
+        scheduler = new Scheduler(this, parallelism, Runtime.getRuntime().maxMemory(), metrics);
     }
 
     @Override
     public void execute(Priority priority, Runnable task) {
+        if (priority == Priority.LOG) {
+            runOnWorker(priority, task);
+        } else {
+            scheduler.createAccount(priority, 0).execute(task);
+        }
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    @Override
+    public void runOnWorker(Priority priority, Runnable task) {
         getPool(priority).execute(() -> {
-            try {
-                if (priority == Priority.BULK) {
-                    waitForInteractiveQueue();
-                }
-                if (!isClosed) {
-                    task.run();
-                }
-            } catch (Throwable e) {
-                fatalErrorHandler.accept(e);
+            if (!isClosed) {
+                runTask(task);
             }
         });
     }
 
     @Override
-    public void runOnOwnCpu(Runnable task) {
-        pinning.runPinned(task);
+    public void scheduleTask(long delayNanos, Runnable task) {
+        ScheduledFuture<?> _ = timer.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
-    public synchronized QueryScheduler getQueryScheduler(Priority priority) {
-        return schedulers.computeIfAbsent(
-                priority,
-                _ -> new QueryScheduler(
-                        task -> execute(priority, task),
-                        getParallelism(),
-                        System::nanoTime,
-                        Runtime.getRuntime().maxMemory()));
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getThreadCpuNanos() {
+        return THREAD_CLOCKS.getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public boolean canBlock() {
+        return true;
     }
 
     @Override
@@ -98,28 +97,25 @@ public final class WorkerPools implements Workers, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        scheduler.startDraining();
         pools.values().forEach(ThreadPoolExecutor::close);
+        timer.shutdownNow();
     }
 
     private ThreadPoolExecutor getPool(Priority priority) {
         return Objects.requireNonNull(pools.get(priority));
     }
 
-    private void waitForInteractiveQueue() {
-        Queue<Runnable> queue = getPool(Priority.INTERACTIVE).getQueue();
-        long deadline = System.nanoTime() + MAX_BULK_DEFERRAL_NANOS;
-        while (!queue.isEmpty() && System.nanoTime() - deadline < 0) {
-            LockSupport.parkNanos(BULK_POLL_NANOS);
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable e) {
+            fatalErrorHandler.accept(e);
         }
     }
 
     private ThreadPoolExecutor startPool(Priority priority) {
-        int threadCount = switch (priority) {
-            case INTERACTIVE, WRITE, BULK -> parallelism;
-            case BACKGROUND -> Math.max(MIN_BACKGROUND_THREAD_COUNT, parallelism / 2);
-            case LOG -> 1;
-        };
-        boolean isLowPriority = priority == Priority.BULK || priority == Priority.BACKGROUND;
+        int threadCount = priority.getWorkerCount(parallelism);
         Thread.Builder threads =
                 Thread.ofPlatform().daemon().name("orthant-" + priority.name().toLowerCase(Locale.ROOT) + "-", 0);
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
@@ -129,7 +125,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 worker -> threads.unstarted(() -> {
-                    if (isLowPriority) {
+                    if (priority.isDeferrable()) {
                         ThreadPriority.addNiceness(LOW_PRIORITY_NICENESS);
                     }
                     worker.run();

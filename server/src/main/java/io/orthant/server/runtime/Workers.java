@@ -1,32 +1,43 @@
 package io.orthant.server.runtime;
 
-/** The threads for work that must stay off the event loop. Callers bound the number of tasks that they submit. */
+/** Runs the work that must stay off the event loop. Callers bound the number of tasks that they submit. */
 public interface Workers {
+    /** The classes of work. Each except {@code LOG} has a guaranteed share of the cores. */
     enum Priority {
         /** Interactive counts. */
         INTERACTIVE,
         /** CPU work that a write waits for, such as applying a large entry. */
         WRITE,
-        /** Exports, imports and wide breakdowns, in tasks of a few milliseconds; runs when no other class waits. */
+        /** Exports, imports, backups and wide queries. */
         BULK,
-        /** Long or blocking work on its own threads: checkpoints, compaction, snapshots and other file I/O. */
+        /** Maintenance, which may block: checkpoints, compaction, snapshots and other file I/O. */
         BACKGROUND,
         /** Writes and fsyncs of the write-ahead log, on one dedicated thread. */
-        LOG
+        LOG;
+
+        /** Two checkpoints, two digests and a scrub must leave a thread for short file operations. */
+        private static final int MIN_BACKGROUND_WORKER_COUNT = 6;
+
+        /** Returns whether the class is slowed down to keep cores idle for counts. */
+        boolean isDeferrable() {
+            return this == BULK || this == BACKGROUND;
+        }
+
+        int getWorkerCount(int coreCount) {
+            return switch (this) {
+                case INTERACTIVE, WRITE, BULK -> coreCount;
+                case BACKGROUND -> Math.max(MIN_BACKGROUND_WORKER_COUNT, coreCount / 2 + 4);
+                case LOG -> 1;
+            };
+        }
     }
 
     /** Runs {@code task} on a worker, and stops the node if it throws. Any thread may call it. */
     void execute(Priority priority, Runnable task);
 
-    /** Returns the scheduler of the queries with {@code priority}: {@code INTERACTIVE} or {@code BULK}. */
-    QueryScheduler getQueryScheduler(Priority priority);
+    Scheduler getScheduler();
 
-    /** Runs a long {@code task} on the calling {@code INTERACTIVE} worker, if possible on a CPU without another one. */
-    default void runOnOwnCpu(Runnable task) {
-        task.run();
-    }
-
-    /** Returns the number of threads that run {@code INTERACTIVE}, {@code WRITE} and {@code BULK} tasks. */
+    /** Returns the number of cores. */
     int getParallelism();
 
     /** Lets the simulator charge the calling worker for a pass of {@code planCount} counts, since its ranges are nearly empty. */

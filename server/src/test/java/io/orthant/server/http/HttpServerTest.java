@@ -3,6 +3,7 @@ package io.orthant.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,6 +25,7 @@ import io.orthant.server.security.TokenRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -89,7 +91,7 @@ class HttpServerTest {
         accessControl = new AccessControl(tokens, false, address);
         RequestRecorder recorder =
                 new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));
-        Dispatcher dispatcher = new Dispatcher(endpoints, accessControl, recorder, budget, Runnable::run);
+        Dispatcher dispatcher = new Dispatcher(endpoints, accessControl, recorder, budget, _ -> Runnable::run);
         server = HttpServer.listen(address, null, dispatcher, metrics);
     }
 
@@ -112,6 +114,20 @@ class HttpServerTest {
             String responses = readAll(socket);
             assertThat(responses).containsSubsequence("first", "404 Not Found", "second", "last");
             assertThat(responses.split("200 OK", -1)).hasSize(1003);
+        }
+    }
+
+    @Test
+    void drainingAnswersRequestsInProgressAndRefusesNewConnections() throws Exception {
+        InetSocketAddress address = server.getAddress();
+        try (Socket socket = sendText(formatPost("/pending", "", "{}"))) {
+            waitUntil(() -> pendingResult.getNumberOfDependents() > 0);
+            assertThat(server.drainRequests(Duration.ZERO)).isFalse();
+            assertThatThrownBy(() -> new Socket(address.getAddress(), address.getPort()).close())
+                    .isInstanceOf(ConnectException.class);
+            pendingResult.complete(Map.of("tag", "finished"));
+            assertThat(readAll(socket)).containsSubsequence("200 OK", "connection: close", "finished");
+            assertThat(server.drainRequests(Duration.ofSeconds(30))).isTrue();
         }
     }
 

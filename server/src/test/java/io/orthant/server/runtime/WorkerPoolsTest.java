@@ -32,6 +32,25 @@ class WorkerPoolsTest {
     }
 
     @Test
+    void bytesOfALongTaskAreBudgeted() {
+        try (WorkerPools workers = startWorkers()) {
+            long startNanos = System.nanoTime();
+            CompletableFuture.runAsync(
+                            () -> {
+                                for (int megabytes = 0; megabytes < 50; megabytes++) {
+                                    SlicedThread.chargeBytes(1_000_000);
+                                    SlicedThread.yieldIfDue();
+                                }
+                            },
+                            task -> workers.execute(Priority.BACKGROUND, task))
+                    .join();
+            assertThat(System.nanoTime() - startNanos)
+                    .as("50 MB at 250 MB/s, less the burst")
+                    .isGreaterThan(170_000_000);
+        }
+    }
+
+    @Test
     void reportsAnExceptionAsFatal() {
         try (WorkerPools workers = startWorkers()) {
             workers.execute(Priority.LOG, () -> {

@@ -4,12 +4,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
-import io.orthant.server.runtime.QueryScheduler;
+import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.Workers;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.SplittableRandom;
 
 /** One run of a node, from start to crash: its event loop, workers, open disk and transport. */
@@ -41,7 +39,7 @@ public final class SimulatedProcess {
         environment = new Environment(
                 machine.getNodeId(),
                 new Loop(),
-                new DelayedWorkers(),
+                new DelayedWorkers(heapBytes, metrics),
                 machine.getDisk().open(this::isAlive, machine::cutPower),
                 machine,
                 random.split(),
@@ -189,12 +187,21 @@ public final class SimulatedProcess {
     }
 
     /** Runs each task atomically after a random delay. Only {@code LOG} tasks keep their order. */
-    private final class DelayedWorkers implements Workers {
-        private final Map<Priority, QueryScheduler> schedulers = new EnumMap<>(Priority.class);
+    private final class DelayedWorkers implements Workers, Scheduler.Platform {
+        private final Scheduler scheduler;
         private long lastLogTaskTime;
+
+        DelayedWorkers(long heapBytes, MeterRegistry metrics) {
+            scheduler = new Scheduler(this, getParallelism(), heapBytes, metrics);
+        }
 
         @Override
         public void execute(Priority priority, Runnable task) {
+            runOnWorker(priority, task);
+        }
+
+        @Override
+        public void runOnWorker(Priority priority, Runnable task) {
             long delay = random.nextLong(1 + machine.getMaxWorkerDelayNanos() * (random.nextInt(16) == 0 ? 20 : 1));
             long time = cpu.getTaskTime();
             long syncNanos = machine.getDisk().getSyncLatencyNanos();
@@ -220,14 +227,28 @@ public final class SimulatedProcess {
         }
 
         @Override
-        public QueryScheduler getQueryScheduler(Priority priority) {
-            return schedulers.computeIfAbsent(
-                    priority,
-                    _ -> new QueryScheduler(
-                            task -> execute(priority, task),
-                            getParallelism(),
-                            simulation::getNanoTime,
-                            environment.heapBytes()));
+        public Scheduler getScheduler() {
+            return scheduler;
+        }
+
+        @Override
+        public void scheduleTask(long delayNanos, Runnable task) {
+            simulation.scheduleAt(getNanoTime() + delayNanos, SimulatedProcess.this, task);
+        }
+
+        @Override
+        public long getNanoTime() {
+            return simulation.getNanoTime();
+        }
+
+        @Override
+        public long getThreadCpuNanos() {
+            return 0;
+        }
+
+        @Override
+        public boolean canBlock() {
+            return false;
         }
 
         @Override

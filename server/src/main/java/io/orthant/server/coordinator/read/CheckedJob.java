@@ -139,7 +139,8 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                 missing.size(),
                 Job.NO_PIN,
                 null,
-                read.version().committedIds());
+                read.version().committedIds(),
+                context.options().clientId());
         long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
         return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)

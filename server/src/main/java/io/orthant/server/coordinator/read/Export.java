@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.export.TextEncoder;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.SlicedThread;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,14 +25,7 @@ final class Export implements ExportStream {
     /** Two blocks, a retained summary, and the pieces on their way to the socket. */
     static final long MEMORY_BYTES = 3L * SelectService.MAX_BLOCK_BYTES;
 
-    /** The CPU time of a dense block on all threads, from the request to the socket. */
-    static final long BLOCK_COST_NANOS = 1_000_000;
-
-    /** A block of the summary is evaluated, but neither transferred nor encoded. */
-    private static final long SUMMARY_COST_NANOS = BLOCK_COST_NANOS / 4;
-
     private final ReadContext context;
-    private final BulkPacer pacer;
     private final PinnedAudience audience;
     private final PinnedAudience.Cursor idCursor;
     private final ExportEncoder encoder;
@@ -46,12 +40,10 @@ final class Export implements ExportStream {
     /** {@code closeListener} runs on the event loop. */
     Export(
             ReadContext openingContext,
-            BulkPacer pacer,
             PinnedAudience audience,
             ExportFormat format,
             List<String> unverifiedTags,
             Runnable closeListener) {
-        this.pacer = pacer;
         this.audience = audience;
         this.unverifiedTags = unverifiedTags;
         this.closeListener = closeListener;
@@ -70,7 +62,7 @@ final class Export implements ExportStream {
     @Override
     public CompletableFuture<@Nullable ByteBuffer> readBlock() {
         CompletableFuture<@Nullable ByteBuffer> result = new CompletableFuture<>();
-        context.getBulkExecutor().execute(() -> encodeNext(result));
+        runOnWorker(() -> encodeNext(result));
         return result;
     }
 
@@ -91,7 +83,10 @@ final class Export implements ExportStream {
         }
         EventLoop loop = context.services().environment().loop();
         switch (encoder.encodeNext()) {
-            case ExportEncoder.Output output -> result.complete(output.bytes());
+            case ExportEncoder.Output output -> {
+                SlicedThread.chargeBytes(output.bytes().remaining());
+                result.complete(output.bytes());
+            }
             case ExportEncoder.Signal.NEEDS_IDS ->
                 loop.execute(() -> supplyBlock(
                         readIds(),
@@ -120,7 +115,7 @@ final class Export implements ExportStream {
                             consumer.accept(block);
                             encodeNext(result);
                         },
-                        context.getBulkExecutor())
+                        this::runOnWorker)
                 .exceptionally(failure -> {
                     failStream(result, OrthantException.from(failure));
                     return null;
@@ -162,14 +157,13 @@ final class Export implements ExportStream {
         return isSingleBlock ? SelectService.summarizeChunks(IdSet.fromBytes(block.ids())) : block.chunks();
     }
 
-    /** The first block was paced with the opening request. The timeout of a block starts after its wait. */
     private CompletableFuture<Response.@Nullable IdBlock> readFrom(PinnedAudience.Cursor cursor) {
-        CompletableFuture<Void> turn = cursor.isAtLaterBlock()
-                ? pacer.awaitTurn(
-                        BulkPacer.Kind.EXPORT_BLOCK, cursor.equals(idCursor) ? BLOCK_COST_NANOS : SUMMARY_COST_NANOS)
-                : CompletableFuture.completedFuture(null);
-        return turn.thenCompose(_ -> cursor.readBlock(
-                Integer.MAX_VALUE, context.withTimeout(context.options().getTimeoutNanos())));
+        return cursor.readBlock(
+                Integer.MAX_VALUE, context.withTimeout(context.options().getTimeoutNanos()));
+    }
+
+    private void runOnWorker(Runnable step) {
+        context.services().getExportAccount(context.options().clientId()).execute(step);
     }
 
     private void failStream(CompletableFuture<@Nullable ByteBuffer> result, OrthantException failure) {

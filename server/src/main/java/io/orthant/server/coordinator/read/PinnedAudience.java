@@ -70,7 +70,14 @@ final class PinnedAudience {
                     .rpc()
                     .sendUnhedgedRequest(
                             part.tile().nodeId(),
-                            new Request.SelectIds(part.pinId(), version, expression, fromId, maxIdCount, isSummary),
+                            new Request.SelectIds(
+                                    part.pinId(),
+                                    version,
+                                    expression,
+                                    fromId,
+                                    maxIdCount,
+                                    isSummary,
+                                    context.options().clientId()),
                             context.deadlineNanos(),
                             context.isAbandoned(),
                             unfinishedVersion != null || isSummarized,

@@ -33,6 +33,8 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.FairQuota;
+import io.orthant.server.runtime.SlicedThread;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
 import java.util.Arrays;
@@ -63,20 +65,11 @@ public final class QueryCoordinator {
     /** The largest page takes about 30 MB on its way to JSON, and a breakdown over 600,000 tags about 64 MB. */
     private static final long HEAP_BYTES_PER_LARGE_RESULT = 128L << 20;
 
-    /** A plan is a count that shares no frame, and a response with a line per range. */
-    private static final long PLAN_COST_NANOS = 3 * Export.BLOCK_COST_NANOS;
+    /** What the start of an export costs outside the workers: HTTP, the audit log and a round on the event loop. */
+    private static final long EXPORT_START_NANOS = 1_000_000;
 
-    /** A request to another node, which usually also needs a new connection. */
-    private static final long REMOTE_COST_NANOS = Export.BLOCK_COST_NANOS / 4;
-
-    /** How a request takes part in admission control. */
-    private enum Admission {
-        /** Takes a slot, and its latency shows the load. */
-        MEASURED,
-        COUNTED,
-        /** The pacer and the limit of exports bound it. A refusal would shed next to nothing, and fail a whole stream. */
-        EXEMPT
-    }
+    /** The same for each further node that it asks, which usually needs a new connection. */
+    private static final long REMOTE_COST_NANOS = 250_000;
 
     private final ReadContext.Services services;
     private final EventLoop loop;
@@ -84,12 +77,10 @@ public final class QueryCoordinator {
     private final FrameService frameService;
     private final SelectService selectService;
     private final TagCountService tagCountService;
-    private final AdmissionControl admission;
-    private final BulkPacer bulkPacer;
+    private final ClientQueues clientQueues;
     private final AsyncSemaphore largeResults;
     private final Counter refusalCounter;
-    private final long maxExportCount;
-    private int exportCount;
+    private final FairQuota exports;
 
     public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
         this(environment, transport, replicas, view, FanOut.DEFAULT);
@@ -107,15 +98,14 @@ public final class QueryCoordinator {
                 new Dispatcher(environment, view, rpc, fanOut),
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(environment);
-        bulkPacer = new BulkPacer(loop, environment.workers().getParallelism(), environment.metrics());
-        frameService = new FrameService(environment, replicas, pins, bulkPacer::recordCountLatency);
+        frameService = new FrameService(environment, replicas, pins);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
-        admission = new AdmissionControl(loop.getNanoTime());
+        clientQueues = new ClientQueues(loop);
         largeResults =
                 new AsyncSemaphore(loop, Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_LARGE_RESULT, 1, 16));
         refusalCounter = environment.metrics().counter("orthant.read.refusals");
-        maxExportCount = environment.heapBytes() / 3 / Export.MEMORY_BYTES;
+        exports = new FairQuota(environment.heapBytes() / 3 / Export.MEMORY_BYTES);
     }
 
     /** Starts serving the requests of other coordinators. Only the event loop may call it. */
@@ -133,10 +123,6 @@ public final class QueryCoordinator {
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
             }
         });
-    }
-
-    public BulkPacer getBulkPacer() {
-        return bulkPacer;
     }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
@@ -224,31 +210,31 @@ public final class QueryCoordinator {
         // A stream does not list unknown tags, since each part of an export would have to ask every range.
         CheckedJob job = options.allowsUnknownTags() ? parsed.withoutCheck() : parsed;
         boolean isRoaring = format == ExportFormat.ROARING64;
-        return submitPacedRequest(BulkPacer.Kind.EXPORT_START, Export.BLOCK_COST_NANOS, options, context -> {
-            if (exportCount >= maxExportCount) {
+        long clientId = options.clientId();
+        return submitExport(options, context -> {
+            if (!exports.hasRoom(clientId, 1)) {
                 return CompletableFuture.failedFuture(
-                        createRefusal("this node already streams " + exportCount + " exports"));
+                        createRefusal("this node already streams " + exports.getTotalAmount() + " exports, "
+                                + exports.getAmount(clientId) + " of them to this client"));
             }
-            exportCount++;
+            exports.addAmount(clientId, 1);
             // All ranges are pinned at once, so that a save during the stream does not end it.
             return job.run(context, Query.Mode.BULK, true)
                     .<ExportStream>thenApply(answer -> new Export(
                             context,
-                            bulkPacer,
                             new PinnedAudience(expression, answer.read(), context, isRoaring),
                             format,
                             answer.unverifiedTags(),
-                            () -> exportCount--))
-                    .whenComplete((_, failure) -> exportCount -= failure == null ? 0 : 1);
+                            () -> exports.addAmount(clientId, -1)))
+                    .whenComplete((_, failure) -> exports.addAmount(clientId, failure == null ? 0 : -1));
         });
     }
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
-        return submitPacedRequest(
-                BulkPacer.Kind.EXPORT_PLAN,
-                PLAN_COST_NANOS,
+        return submitRequest(
                 options,
+                false,
                 context -> job.run(context, job.isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false)
                         .thenApply(ExportPlan::of));
     }
@@ -342,11 +328,12 @@ public final class QueryCoordinator {
                         ? reader
                         : context -> {
                             CompletableFuture<ReadContext> permit = new CompletableFuture<>();
-                            largeResults.acquirePermit(() -> permit.complete(context));
+                            largeResults.acquirePermit(options.clientId(), () -> permit.complete(context));
                             return permit.thenCompose(_ -> context.hasEnded()
                                             ? CompletableFuture.failedFuture(context.createTimeout())
                                             : reader.apply(context))
-                                    .whenComplete((_, _) -> loop.execute(largeResults::releasePermit));
+                                    .whenComplete((_, _) ->
+                                            loop.execute(() -> largeResults.releasePermit(options.clientId())));
                         });
     }
 
@@ -354,33 +341,37 @@ public final class QueryCoordinator {
             ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
         ReadContext context = createContext(options, result);
-        loop.execute(() -> admitRequest(context, isCheap ? Admission.MEASURED : Admission.COUNTED, reader, result));
+        ClientQueues.Query query = new ClientQueues.Query(
+                context.deadlineNanos(),
+                result::isDone,
+                endListener -> runRequest(context, reader, result, endListener),
+                () -> {
+                    if (!result.isDone()) {
+                        result.completeExceptionally(createRefusal(
+                                "this client has more queries in progress than the cluster can answer in time"));
+                    }
+                });
+        loop.execute(() -> clientQueues.submitQuery(
+                new ClientQueues.Key(options.clientId(), isCheap, options.interval()),
+                query,
+                services.view().getNodes().size()));
         return result;
     }
 
-    /** While the request waits for the pacer, it does not count against admission control or its timeout. */
-    private <T> CompletableFuture<T> submitPacedRequest(
-            BulkPacer.Kind kind,
-            long costNanos,
-            ReadOptions options,
-            Function<ReadContext, CompletableFuture<T>> reader) {
-        CompletableFuture<T> result = new CompletableFuture<>();
-        Admission mode = kind == BulkPacer.Kind.EXPORT_START ? Admission.EXEMPT : Admission.COUNTED;
-        Runnable start = () -> admitRequest(createContext(options, result), mode, reader, result);
+    /** An export waits for its turn before its timeout starts. A refusal would shed next to nothing, and fail a whole stream. */
+    private CompletableFuture<ExportStream> submitExport(
+            ReadOptions options, Function<ReadContext, CompletableFuture<ExportStream>> reader) {
+        CompletableFuture<ExportStream> result = new CompletableFuture<>();
         loop.execute(() -> {
             int nodeCount = Math.min(
                     services.view().getNodes().size(),
                     services.view().getRoutes(options.interval()).size());
-            if (nodeCount > FanOut.DEFAULT.maxDirectNodeCount()) {
-                bulkPacer.submitWideStep(
-                        kind,
-                        costNanos,
-                        nodeCount * REMOTE_COST_NANOS,
-                        services.environment().random(),
-                        start);
-            } else {
-                bulkPacer.submitStep(kind, costNanos, start);
-            }
+            services.getExportAccount(options.clientId()).execute(() -> {
+                if (!result.isDone()) {
+                    SlicedThread.chargeTime(EXPORT_START_NANOS + (nodeCount - 1) * REMOTE_COST_NANOS);
+                    loop.execute(() -> runRequest(createContext(options, result), reader, result, () -> {}));
+                }
+            });
         });
         return result;
     }
@@ -389,31 +380,20 @@ public final class QueryCoordinator {
         return new ReadContext(services, options, loop.getNanoTime() + options.getTimeoutNanos(), result::isDone);
     }
 
-    private <T> void admitRequest(
+    private <T> void runRequest(
             ReadContext context,
-            Admission mode,
             Function<ReadContext, CompletableFuture<T>> reader,
-            CompletableFuture<T> result) {
+            CompletableFuture<T> result,
+            Runnable endListener) {
         if (!services.view().isReady()) {
             result.completeExceptionally(new OrthantException(
                     ErrorCode.RANGE_UNAVAILABLE,
                     "this node is not ready: it has not joined a cluster or has no routes yet",
                     ReadContext.toFailedRanges(List.of(context.options().interval()))));
-        } else if (mode != Admission.EXEMPT
-                && !admission.tryAdmit(
-                        loop.getNanoTime(), services.view().getNodes().size())) {
-            result.completeExceptionally(
-                    createRefusal("this node has more queries in progress than the cluster can answer in time"));
-        } else {
-            runRequest(context, mode, reader, result);
+            loop.execute(endListener);
+            return;
         }
-    }
 
-    private <T> void runRequest(
-            ReadContext context,
-            Admission mode,
-            Function<ReadContext, CompletableFuture<T>> reader,
-            CompletableFuture<T> result) {
         long startNanos = loop.getNanoTime();
         context.options().trace().endStage(Stage.ADMISSION, startNanos);
         EventLoop.Timer timer = loop.schedule(
@@ -428,14 +408,7 @@ public final class QueryCoordinator {
             }
             loop.execute(() -> {
                 timer.cancel();
-                if (mode != Admission.EXEMPT) {
-                    admission.release();
-                }
-                if (mode == Admission.MEASURED && (error == null || error.getCode() == ErrorCode.TIMEOUT)) {
-                    long latencyNanos = loop.getNanoTime() - startNanos;
-                    admission.recordLatency(latencyNanos);
-                    bulkPacer.recordCountLatency(latencyNanos);
-                }
+                endListener.run();
             });
         });
     }

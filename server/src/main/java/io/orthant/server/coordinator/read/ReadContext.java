@@ -14,6 +14,7 @@ import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
@@ -37,7 +38,15 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
             ClusterView view,
             RpcClient rpc,
             Dispatcher dispatcher,
-            Counter tagRetryCounter) {}
+            Counter tagRetryCounter) {
+        /**
+         * Returns the account in which all exports of a client wait for their next step, while no timeout runs. Steps that have
+         * begun have accounts of their own, so they do not queue behind these.
+         */
+        Account getExportAccount(long clientId) {
+            return environment.workers().getScheduler().getSharedAccount(Workers.Priority.BULK, clientId);
+        }
+    }
 
     long getNanoTime() {
         return services.environment().loop().getNanoTime();
@@ -56,7 +65,13 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
         CompletableFuture<JobResult> result = new CompletableFuture<>();
         services.dispatcher()
                 .submitQuery(new Query(
-                        job, Scope.of(interval), mode, deadlineNanos, isAbandoned, options.trace(), result::complete));
+                        job.withClientId(options.clientId()),
+                        Scope.of(interval),
+                        mode,
+                        deadlineNanos,
+                        isAbandoned,
+                        options.trace(),
+                        result::complete));
         return result;
     }
 
@@ -109,7 +124,7 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
 
     /** Returns an executor for CPU work that must stay off the loop. */
     Executor getBulkExecutor() {
-        return task -> services.environment().workers().execute(Workers.Priority.BULK, task);
+        return services.environment().workers().getScheduler().createAccount(Workers.Priority.BULK, options.clientId());
     }
 
     OrthantException createTimeout() {

@@ -18,7 +18,8 @@ public record ReadOptions(
         long timeoutMillis,
         boolean ignoresRestoreFence,
         @Nullable ReadVersion version,
-        Trace trace) {
+        Trace trace,
+        long clientId) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
@@ -28,15 +29,22 @@ public record ReadOptions(
 
     public ReadOptions(
             IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
-        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null, Trace.DISABLED);
+        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null, Trace.DISABLED, 0);
     }
 
     public ReadOptions withVersion(@Nullable ReadVersion newVersion) {
-        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, trace);
+        return new ReadOptions(
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, trace, clientId);
     }
 
     public ReadOptions withTrace(Trace newTrace) {
-        return new ReadOptions(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newTrace);
+        return new ReadOptions(
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newTrace, clientId);
+    }
+
+    public ReadOptions withClientId(long newClientId) {
+        return new ReadOptions(
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, trace, newClientId);
     }
 
     long getTimeoutNanos() {

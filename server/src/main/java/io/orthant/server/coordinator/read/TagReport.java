@@ -154,7 +154,11 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                 .rpc()
                 .sendUnhedgedRequest(
                         environment.nodeId(),
-                        new Request.CountTags(pinId, pass, groupByNode(environment.nodeId(), tiles)),
+                        new Request.CountTags(
+                                pinId,
+                                pass,
+                                groupByNode(environment.nodeId(), tiles),
+                                context.options().clientId()),
                         context.deadlineNanos(),
                         context.isAbandoned(),
                         true,

@@ -180,7 +180,8 @@ public final class QueryEndpoints {
                         parameters.getInterval(),
                         parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
                         request.getTimeout(DEFAULT_TIMEOUT).toMillis())
-                .withTrace(request.getTrace());
+                .withTrace(request.getTrace())
+                .withClientId(request.getClientId());
     }
 
     private CompletableFuture<?> computeBreakdown(Parameters parameters, ReadOptions options) {

@@ -198,6 +198,7 @@ public final class WriteEndpoints {
                 parameters.getOrDefault(Fields.ALLOW_EMPTY, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
                 getScope(request),
+                request.getClientId(),
                 request::isDisconnected);
         return CompletableFuture.completedFuture(importer.importStream(request.getBodyStream(), options));
     }

@@ -12,12 +12,17 @@ import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +32,23 @@ public final class Dispatcher {
     private final AccessControl accessControl;
     private final RequestRecorder recorder;
     private final MemoryBudget budget;
-    private final Executor parsingExecutor;
+    private final LongFunction<Executor> parsingExecutors;
+    private final AtomicInteger activeRequestCount = new AtomicInteger();
+    private final CountDownLatch drained = new CountDownLatch(1);
+    private volatile boolean isDraining;
     private final Executor blockingExecutor = task -> Thread.ofVirtual().start(task);
 
     /** An import computes for minutes, which would occupy a carrier of the virtual threads. */
     private final Executor streamingExecutor =
             task -> Thread.ofPlatform().name("http-import").daemon().start(task);
 
-    /** {@code parsingExecutor} parses the large bodies of inline endpoints. */
+    /** {@code parsingExecutors} returns, by client ID, the executor that parses the large bodies of inline endpoints. */
     public Dispatcher(
             List<Endpoint> endpoints,
             AccessControl accessControl,
             RequestRecorder recorder,
             MemoryBudget budget,
-            Executor parsingExecutor) {
+            LongFunction<Executor> parsingExecutors) {
         for (Endpoint endpoint : endpoints) {
             endpointsByPath
                     .computeIfAbsent(endpoint.path(), _ -> new TreeMap<>())
@@ -49,10 +57,21 @@ public final class Dispatcher {
         this.accessControl = accessControl;
         this.recorder = recorder;
         this.budget = budget;
-        this.parsingExecutor = parsingExecutor;
+        this.parsingExecutors = parsingExecutors;
+    }
+
+    /** Makes each response close its connection, and returns whether all requests have ended within {@code timeout}. */
+    public boolean drainRequests(Duration timeout) throws InterruptedException {
+        isDraining = true;
+        return activeRequestCount.get() == 0 || drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    boolean isDraining() {
+        return isDraining;
     }
 
     Request createRequest(HttpRequest head, Channel channel) {
+        activeRequestCount.incrementAndGet();
         return new Request(head, channel, budget);
     }
 
@@ -115,7 +134,9 @@ public final class Dispatcher {
         } else if (!isInline) {
             executor = blockingExecutor;
         } else {
-            executor = body.readableBytes() > Request.SMALL_REQUEST_BYTES ? parsingExecutor : Runnable::run;
+            executor = body.readableBytes() > Request.SMALL_REQUEST_BYTES
+                    ? parsingExecutors.apply(request.getClientId())
+                    : Runnable::run;
         }
         return accessControl
                 .awaitFreshness(endpoint)
@@ -172,5 +193,8 @@ public final class Dispatcher {
     void completeRequest(Request request, @Nullable ErrorCode errorCode) {
         request.releaseMemory();
         recorder.recordCompletion(request, errorCode);
+        if (activeRequestCount.decrementAndGet() == 0 && isDraining) {
+            drained.countDown();
+        }
     }
 }

@@ -5,12 +5,15 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpRequest;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.security.Principal;
 import io.orthant.server.trace.Trace;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -86,7 +89,7 @@ public final class Request {
     public synchronized void reserveMemory(long byteCount) {
         neededBytes += byteCount;
         if (neededBytes > SMALL_REQUEST_BYTES && !isReleased) {
-            budget.reserveBytes(reservedBytes, neededBytes - reservedBytes);
+            budget.reserveBytes(getClientId(), reservedBytes, neededBytes - reservedBytes);
             reservedBytes = neededBytes;
         }
     }
@@ -95,7 +98,7 @@ public final class Request {
         // A query can outlive its connection, and nothing would release a later reservation.
         isReleased = true;
         if (reservedBytes > 0) {
-            budget.releaseBytes(reservedBytes);
+            budget.releaseBytes(getClientId(), reservedBytes);
             reservedBytes = 0;
         }
     }
@@ -117,6 +120,16 @@ public final class Request {
 
     public long getElapsedNanos() {
         return System.nanoTime() - startNanos;
+    }
+
+    /** Returns the unit of fairness, which is the same on every node: the token, or without tokens the client's address. */
+    public long getClientId() {
+        return principal == null || principal.equals(Principal.ANONYMOUS)
+                ? 1L << Integer.SIZE
+                        | Integer.toUnsignedLong(clientAddress.getAddress().hashCode())
+                : 2L << Integer.SIZE
+                        | Integer.toUnsignedLong(Checksums.computeCrc32c(
+                                ByteBuffer.wrap(principal.name().getBytes(StandardCharsets.UTF_8))));
     }
 
     String getClientAddress() {

@@ -355,6 +355,20 @@ class QueryResultsTest {
     }
 
     @Test
+    void clientWithTooManyCountsStillExportsAndBlocksNoOtherClient() {
+        addUsers("a", 1);
+        List<? extends CompletableFuture<?>> counts = IntStream.range(0, 3_000)
+                .mapToObj(_ -> queries.count("a", EVERYWHERE))
+                .toList();
+        CompletableFuture<?> otherCount = queries.count("a", EVERYWHERE.withClientId(1));
+        simulation
+                .awaitResult(queries.openExport("a", ExportFormat.TEXT, EVERYWHERE))
+                .close();
+        simulation.awaitResult(otherCount);
+        cluster.awaitError(counts.getLast(), ErrorCode.OVERLOADED);
+    }
+
+    @Test
     void exportsAreLimitedUntilTheyAreClosed() {
         addUsers("a", 1);
         List<CompletableFuture<ExportStream>> exports = IntStream.range(0, 500)

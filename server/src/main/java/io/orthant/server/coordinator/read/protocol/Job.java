@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinId unless {@link #NO_PIN}, evaluators keep the evaluated versions under this ID for later requests
  * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
  * @param committedIds ascending; a range that has only staged one of these operations reads its staged copies
+ * @param clientId the client that every node charges for the work
  */
 public record Job(
         Kind kind,
@@ -19,7 +20,8 @@ public record Job(
         int operandCount,
         long pinId,
         @Nullable String listedPrefix,
-        List<Long> committedIds) {
+        List<Long> committedIds,
+        long clientId) {
     public static final long NO_PIN = 0;
 
     /** Keeps the replies of 1,000 ranges to one {@link Kind#READ_IDLE_TIMES} within some tens of MB. */
@@ -43,7 +45,7 @@ public record Job(
     }
 
     public Job(Kind kind, List<String> arguments, int operandCount, long pinId) {
-        this(kind, arguments, operandCount, pinId, null, List.of());
+        this(kind, arguments, operandCount, pinId, null, List.of(), 0);
     }
 
     public int getValueCount() {
@@ -62,10 +64,14 @@ public record Job(
     }
 
     public Job withListedPrefix(String prefix) {
-        return new Job(kind, arguments, operandCount, pinId, prefix, committedIds);
+        return new Job(kind, arguments, operandCount, pinId, prefix, committedIds, clientId);
     }
 
     public Job forAttempt(long newPinId, List<Long> newCommittedIds) {
-        return new Job(kind, arguments, operandCount, newPinId, listedPrefix, newCommittedIds);
+        return new Job(kind, arguments, operandCount, newPinId, listedPrefix, newCommittedIds, clientId);
+    }
+
+    public Job withClientId(long newClientId) {
+        return new Job(kind, arguments, operandCount, pinId, listedPrefix, committedIds, newClientId);
     }
 }

@@ -40,14 +40,20 @@ public sealed interface Request {
 
     /** Asks for the first IDs of {@code expression} at or above {@code fromId} in a pinned version. */
     record SelectIds(
-            long pinId, PinnedVersion version, String expression, long fromId, int maxIdCount, boolean isSummary)
+            long pinId,
+            PinnedVersion version,
+            String expression,
+            long fromId,
+            int maxIdCount,
+            boolean isSummary,
+            long clientId)
             implements Request {}
 
     /**
      * Asks for the sum of tag counts over pinned versions. The receiver evaluates the first share, and is the root of a
      * reduction tree over the others.
      */
-    record CountTags(long pinId, TagQuery query, List<Share> shares) implements Request {}
+    record CountTags(long pinId, TagQuery query, List<Share> shares, long clientId) implements Request {}
 
     /** The pinned versions on one node. */
     record Share(String nodeId, List<PinnedVersion> versions) {}

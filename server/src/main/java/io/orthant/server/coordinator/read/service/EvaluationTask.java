@@ -1,19 +1,25 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.orthant.bitmap.evaluation.SlicedEvaluation;
 import io.orthant.bitmap.storage.UnreadableTagException;
-import io.orthant.server.runtime.QueryScheduler;
+import io.orthant.server.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A sequence of steps on one range. It runs one slice at a time, and ends early once its request is abandoned. */
-abstract class EvaluationTask implements QueryScheduler.Task {
+abstract class EvaluationTask implements Scheduler.Task {
     /** Each call runs one slice, and returns whether the step has finished. */
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>(2);
 
     private final ArrayDeque<Runnable> cleanupActions = new ArrayDeque<>(2);
+    private final MeterRegistry metrics;
     private boolean isStarted;
+
+    EvaluationTask(MeterRegistry metrics) {
+        this.metrics = metrics;
+    }
 
     /** Adds the first steps. It is called once, on a worker, also if the task is abandoned. */
     abstract void startTask();
@@ -60,7 +66,9 @@ abstract class EvaluationTask implements QueryScheduler.Task {
                 isStarted = true;
                 startTask();
             }
-            if (!isAbandoned()) {
+            if (isAbandoned()) {
+                metrics.counter("orthant.read.abandoned.evaluations").increment();
+            } else {
                 if (!steps.isEmpty() && steps.element().getAsBoolean()) {
                     steps.remove();
                 }

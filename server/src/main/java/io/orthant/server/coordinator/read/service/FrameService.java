@@ -12,8 +12,9 @@ import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.QueryScheduler;
+import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers frames: attests on the event loop and evaluates on workers. Only the event loop may call it. */
@@ -41,38 +41,23 @@ public final class FrameService {
      */
     private static final long DELEGATION_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-    /** Over a millisecond of evaluation, and only a backlog collects so many. */
-    private static final int MIN_LONG_TASK_JOB_COUNT = 16;
-
     private record Assignment(LocalReplica replica, long minimumIndex) {}
 
     private final Environment environment;
     private final LocalReplicas replicas;
     private final PinTable pins;
     private final WorkerLoad load;
-    private final LongConsumer latencyListener;
     private final PlanCache planCache = new PlanCache();
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
 
-    private final QueryScheduler interactiveScheduler;
-    private final QueryScheduler bulkScheduler;
-
-    /** Cheap counts share passes and cost about the same, so they run in order of arrival. */
-    private final QueryScheduler.Account countAccount;
-
     private int activeJobCount;
 
-    /** {@code latencyListener} receives the nanoseconds that an interactive frame took. */
-    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins, LongConsumer latencyListener) {
-        this.latencyListener = latencyListener;
+    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins) {
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
-        bulkScheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
-        interactiveScheduler = environment.workers().getQueryScheduler(Workers.Priority.INTERACTIVE);
-        countAccount = interactiveScheduler.createAccount();
         load = new WorkerLoad(environment);
     }
 
@@ -120,13 +105,9 @@ public final class FrameService {
             return;
         }
         activeJobCount += frame.jobs().size();
-        long startNanos = load.getNanoTime();
         FrameWork work = new FrameWork(
                 frame, call, selectAccount(frame), evaluators.size(), environment.loop(), planCache, evaluations -> {
                     activeJobCount -= frame.jobs().size();
-                    if (!frame.isBulk()) {
-                        latencyListener.accept(load.getNanoTime() - startNanos);
-                    }
                     // A finished task would keep its replica, and with it deleted files, reachable after a move.
                     latestTasks.values().removeIf(RangeTask::isTaken);
                     call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));
@@ -163,7 +144,7 @@ public final class FrameService {
             startEvaluation(frame, slot, replica, view, source);
             return;
         }
-        environment.workers().execute(frame.isBulk() ? Workers.Priority.BULK : Workers.Priority.INTERACTIVE, () -> {
+        slot.work().getAccount().execute(() -> {
             ReadView pinned = slot.work().compileJobs().createPinnedView(source);
             environment.loop().execute(() -> pinView(frame, slot, replica, pinned));
         });
@@ -192,30 +173,27 @@ public final class FrameService {
                 && frame.jobs().getFirst().committedIds().isEmpty();
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
-            RangeTask task = new RangeTask(load, replica, slot, view, source, interval);
+            RangeTask task = new RangeTask(environment.metrics(), load, replica, slot, view, source, interval);
             if (isShareable) {
                 latestTasks.put(rangeId, task);
             }
-            slot.work().getAccount().submitTask(frame.isBulk() ? task : () -> runInteractiveSlice(task));
+            slot.work().getAccount().submitTask(task);
         }
     }
 
-    /** A new account goes first. Retries get one: they have already waited once, and hold up the batches behind them. */
-    private QueryScheduler.Account selectAccount(Request.Frame frame) {
+    /**
+     * Cheap counts cost about the same, so those of a client run in order of arrival; a frame that several clients share is
+     * charged to the first. A retry does not queue behind them: it has waited once, and holds up the batches behind it.
+     */
+    private Account selectAccount(Request.Frame frame) {
+        Scheduler scheduler = environment.workers().getScheduler();
+        long clientId = frame.jobs().getFirst().clientId();
         if (frame.isBulk()) {
-            return bulkScheduler.createAccount();
+            return scheduler.createAccount(Workers.Priority.BULK, clientId);
         }
-        return frame.targets().getFirst().isRetry() ? interactiveScheduler.createAccount() : countAccount;
-    }
-
-    /** A worker calls it. */
-    private boolean runInteractiveSlice(RangeTask task) {
-        if (task.getJobCount() < MIN_LONG_TASK_JOB_COUNT) {
-            return task.runSlice();
-        }
-        boolean[] hasEnded = new boolean[1];
-        environment.workers().runOnOwnCpu(() -> hasEnded[0] = task.runSlice());
-        return hasEnded[0];
+        return frame.targets().getFirst().isRetry()
+                ? scheduler.createAccount(Workers.Priority.INTERACTIVE, clientId)
+                : scheduler.getSharedAccount(Workers.Priority.INTERACTIVE, clientId);
     }
 
     private List<LocalReplica> findOverlapping(IdInterval interval) {

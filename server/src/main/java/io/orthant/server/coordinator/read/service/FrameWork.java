@@ -4,8 +4,8 @@ import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.EventLoop;
-import io.orthant.server.runtime.QueryScheduler;
 import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ final class FrameWork {
 
     private final List<Job> jobs;
     private final RpcServer.ActiveCall call;
-    private final QueryScheduler.Account account;
+    private final Account account;
     private final EventLoop loop;
     private final PlanCache planCache;
     private final Consumer<List<Evaluation>> callback;
@@ -40,7 +40,7 @@ final class FrameWork {
     FrameWork(
             Request.Frame frame,
             RpcServer.ActiveCall call,
-            QueryScheduler.Account account,
+            Account account,
             int rangeCount,
             EventLoop loop,
             PlanCache planCache,
@@ -59,7 +59,7 @@ final class FrameWork {
         return call.isAbandoned();
     }
 
-    QueryScheduler.Account getAccount() {
+    Account getAccount() {
         return account;
     }
 

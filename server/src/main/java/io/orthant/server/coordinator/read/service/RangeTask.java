@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
@@ -37,12 +38,14 @@ final class RangeTask extends EvaluationTask {
     private @Nullable ReadView view;
 
     RangeTask(
+            MeterRegistry metrics,
             WorkerLoad load,
             LocalReplica replica,
             FrameWork.Slot slot,
             ReadView view,
             ViewSource source,
             IdInterval interval) {
+        super(metrics);
         this.source = source;
         this.load = load;
         this.replica = replica;
@@ -130,10 +133,6 @@ final class RangeTask extends EvaluationTask {
     void finishTask(boolean isComplete) {
         slots.forEach(slot -> slot.complete(isComplete ? evaluations.get(slot) : null));
         slots.clear();
-    }
-
-    synchronized int getJobCount() {
-        return jobCount;
     }
 
     synchronized boolean isTaken() {

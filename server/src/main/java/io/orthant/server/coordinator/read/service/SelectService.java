@@ -11,7 +11,8 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.QueryScheduler;
+import io.orthant.server.runtime.Scheduler;
+import io.orthant.server.runtime.SlicedThread;
 import io.orthant.server.runtime.Workers;
 import java.util.stream.LongStream;
 
@@ -22,12 +23,12 @@ public final class SelectService {
 
     private final Environment environment;
     private final PinTable pins;
-    private final QueryScheduler scheduler;
+    private final Scheduler scheduler;
 
     public SelectService(Environment environment, PinTable pins) {
         this.environment = environment;
         this.pins = pins;
-        scheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
+        scheduler = environment.workers().getScheduler();
     }
 
     public void handleRequest(Request.SelectIds request, RpcServer.ActiveCall call) {
@@ -37,35 +38,40 @@ public final class SelectService {
             return;
         }
         version.retain();
-        scheduler.createAccount().submitTask(new EvaluationTask() {
-            private Response response = new Response.Refusal();
+        scheduler
+                .createAccount(Workers.Priority.BULK, request.clientId())
+                .submitTask(new EvaluationTask(environment.metrics()) {
+                    private Response response = new Response.Refusal();
 
-            @Override
-            void startTask() {
-                addCleanup(version::release);
-                Plan plan = Plan.compile(ExpressionParser.parse(request.expression()));
-                IdInterval interval = new IdInterval(
-                        request.fromId(), request.version().interval().lastId());
-                addStep(
-                        Evaluator.startSelection(plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES),
-                        selection -> response = encodeBlock(request, selection));
-            }
+                    @Override
+                    void startTask() {
+                        addCleanup(version::release);
+                        Plan plan = Plan.compile(ExpressionParser.parse(request.expression()));
+                        IdInterval interval = new IdInterval(
+                                request.fromId(), request.version().interval().lastId());
+                        addStep(
+                                Evaluator.startSelection(
+                                        plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES),
+                                selection -> response = encodeBlock(request, selection));
+                    }
 
-            @Override
-            boolean isAbandoned() {
-                return call.isAbandoned();
-            }
+                    @Override
+                    boolean isAbandoned() {
+                        return call.isAbandoned();
+                    }
 
-            @Override
-            void finishTask(boolean isComplete) {
-                environment.loop().execute(() -> call.respond(response));
-            }
-        });
+                    @Override
+                    void finishTask(boolean isComplete) {
+                        environment.loop().execute(() -> call.respond(response));
+                    }
+                });
     }
 
     private static Response encodeBlock(Request.SelectIds request, Selection selection) {
         if (!request.isSummary()) {
-            return new Response.IdBlock(selection.ids().toBytes(), new long[0], selection.nextId());
+            byte[] ids = selection.ids().toBytes();
+            SlicedThread.chargeBytes(ids.length);
+            return new Response.IdBlock(ids, new long[0], selection.nextId());
         }
         return new Response.IdBlock(new byte[0], summarizeChunks(selection.ids()), selection.nextId());
     }

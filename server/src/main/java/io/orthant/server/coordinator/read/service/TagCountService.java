@@ -6,8 +6,9 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.QueryScheduler;
+import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,7 +25,8 @@ public final class TagCountService {
     /** Each range in progress holds its audience and a count for every tag (I8). */
     private static final int MAX_PARALLEL_RANGES = 4;
 
-    private static final int MAX_WIDE_EVALUATIONS = 2;
+    /** One client gets two of them. */
+    private static final int MAX_WIDE_EVALUATIONS = 3;
 
     /** A query for at most this many tags needs little memory, and does not queue behind wide ones. */
     public static final int MAX_NARROW_TAG_COUNT = 2_048;
@@ -32,14 +34,14 @@ public final class TagCountService {
     private final Environment environment;
     private final PinTable pins;
     private final RpcClient rpc;
-    private final QueryScheduler scheduler;
+    private final Scheduler scheduler;
     private final AsyncSemaphore wideEvaluations;
 
     public TagCountService(Environment environment, PinTable pins, RpcClient rpc) {
         this.environment = environment;
         this.pins = pins;
         this.rpc = rpc;
-        scheduler = environment.workers().getQueryScheduler(Workers.Priority.BULK);
+        scheduler = environment.workers().getScheduler();
         wideEvaluations = new AsyncSemaphore(environment.loop(), MAX_WIDE_EVALUATIONS);
     }
 
@@ -49,7 +51,8 @@ public final class TagCountService {
             reduction.start(() -> {});
         } else {
             // The permit covers only local work: holding it while waiting for other nodes could deadlock.
-            wideEvaluations.acquirePermit(() -> reduction.start(wideEvaluations::releasePermit));
+            wideEvaluations.acquirePermit(
+                    request.clientId(), () -> reduction.start(() -> wideEvaluations.releasePermit(request.clientId())));
         }
     }
 
@@ -59,7 +62,7 @@ public final class TagCountService {
         private final Request.TagQuery query;
         private final RpcServer.ActiveCall call;
         private final ArrayDeque<PinnedVersion> waitingVersions;
-        private final QueryScheduler.Account account = scheduler.createAccount();
+        private final Account account;
         private Response.TagTotals totals = TagTotalsBuilder.EMPTY;
         private Runnable permitReleaser = () -> {};
         private int pendingInputCount;
@@ -70,6 +73,7 @@ public final class TagCountService {
             this.request = request;
             this.call = call;
             query = request.query();
+            account = scheduler.createAccount(Workers.Priority.BULK, request.clientId());
             waitingVersions = new ArrayDeque<>(request.shares().getFirst().versions());
         }
 
@@ -85,7 +89,7 @@ public final class TagCountService {
                 pendingInputCount++;
                 rpc.sendUnhedgedRequest(
                         subtree.getFirst().nodeId(),
-                        new Request.CountTags(request.pinId(), query, subtree),
+                        new Request.CountTags(request.pinId(), query, subtree, request.clientId()),
                         call.getDeadlineNanos(),
                         this::isAbandoned,
                         false,
@@ -100,7 +104,7 @@ public final class TagCountService {
 
         private void addSubtree(Response response) {
             if (response instanceof Response.TagTotals subtotals) {
-                environment.workers().execute(Workers.Priority.BULK, () -> {
+                account.execute(() -> {
                     addTotals(subtotals);
                     environment.loop().execute(this::finishInput);
                 });
@@ -120,7 +124,12 @@ public final class TagCountService {
                 }
                 activeRangeCount++;
                 account.submitTask(new TagCountTask(
-                        query, version.retain(), key.interval(), this::isAbandoned, this::finishRange));
+                        environment.metrics(),
+                        query,
+                        version.retain(),
+                        key.interval(),
+                        this::isAbandoned,
+                        this::finishRange));
             }
             if (activeRangeCount == 0) {
                 permitReleaser.run();

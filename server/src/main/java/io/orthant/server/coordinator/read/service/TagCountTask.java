@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Audience;
 import io.orthant.bitmap.evaluation.Evaluator;
@@ -26,11 +27,13 @@ final class TagCountTask extends EvaluationTask {
 
     /** Takes over a reference to {@code version}. {@code callback} runs on a worker, with null if the task ends early. */
     TagCountTask(
+            MeterRegistry metrics,
             Request.TagQuery query,
             RangeVersion version,
             IdInterval interval,
             BooleanSupplier isAbandoned,
             Consumer<Response.@Nullable TagTotals> callback) {
+        super(metrics);
         this.query = query;
         this.version = version;
         this.interval = interval;

@@ -67,7 +67,7 @@ class RpcClientTest {
 
     private Response sendRequest(RpcClient client) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of());
+        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of(), 0);
         client.sendUnhedgedRequest("n2", request, Long.MAX_VALUE / 2, () -> false, false, response::complete);
         return simulation.awaitResult(response);
     }

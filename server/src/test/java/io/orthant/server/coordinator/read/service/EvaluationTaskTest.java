@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ class EvaluationTaskTest {
     private final List<String> events = new ArrayList<>();
     private boolean isCancelled;
     private Runnable secondStep = () -> events.add("second");
-    private final EvaluationTask task = new EvaluationTask() {
+    private final EvaluationTask task = new EvaluationTask(new SimpleMeterRegistry()) {
         @Override
         void startTask() {
             addCleanup(() -> events.add("release version"));
