@@ -18,6 +18,8 @@ final class Call {
     /** Lets the node's own timeout error, which names the failed ranges, arrive before the client gives up. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** A third attempt covers a hedge that was sent to another failed node. More follow only if all are suspected. */
     private static final int MAX_CONCURRENT_ATTEMPTS = 3;
 
@@ -142,8 +144,9 @@ final class Call {
     }
 
     private void send(Attempt attempt) {
-        // The timer ends the call first; this limit only frees the connection.
-        Duration timeout = Duration.ofNanos(Math.max(0, deadlineNanos - attempt.sentNanos) + 2 * GRACE_NANOS);
+        // The timer ends the call first. This limit then closes the connection, which cancels the query on the node.
+        Duration timeout =
+                Duration.ofNanos(Math.max(0, deadlineNanos - attempt.sentNanos) + GRACE_NANOS + CLOSE_DELAY_NANOS);
         dispatcher.getTransport().send(attempt.endpoint.url, request, timeout).whenComplete((body, failure) -> {
             if (failure == null) {
                 handleSuccess(attempt, body);

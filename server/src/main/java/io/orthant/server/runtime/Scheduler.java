@@ -5,21 +5,20 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.orthant.server.runtime.Workers.Priority;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands out a node's cores in slices of about 1 ms: to the class of work that is furthest below its share, and within it to
- * the clients in turn. Any thread may call it. See journal/one-scheduler.md.
+ * Runs a node's work in slices of about 1 ms. Within a class of work the clients take turns, and bulk work and maintenance
+ * slow down as counts queue. Any thread may call it. See journal/one-scheduler.md.
  */
 public final class Scheduler {
     /** Work that can pause. Its slices run one at a time, on any worker. */
@@ -46,8 +45,11 @@ public final class Scheduler {
 
     static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
-    /** A slice loses its core after this time, so one that blocks on the disk or cannot pause delays no other class. */
-    private static final long EXPIRY_NANOS = 2 * SLICE_NANOS;
+    /** The fraction of the cores that bulk work gets however many counts wait. */
+    private static final double MIN_BULK_SHARE = Double.parseDouble(System.getProperty("x.bulk", "0.03"));
+
+    /** The same for maintenance. Checkpoints must keep up with the updates, and repair must end. */
+    private static final double MIN_BACKGROUND_SHARE = 0.1;
 
     /** What it costs to hand a slice to a worker. */
     private static final long MIN_COST_NANOS = 5_000;
@@ -57,38 +59,39 @@ public final class Scheduler {
     private static final class WorkClass {
         final Priority priority;
         final ClassQueue queue;
+        final @Nullable CpuBudget budget;
         final Map<Long, Account> sharedAccounts = new HashMap<>();
         int runningCount;
+        boolean isTimerSet;
 
         // Metrics read these without the lock.
         long sliceCount;
         long waitNanos;
         long chargedNanos;
 
-        WorkClass(Priority priority, ClassQueue queue) {
+        WorkClass(Priority priority, ClassQueue queue, @Nullable CpuBudget budget) {
+            this.budget = budget;
             this.priority = priority;
             this.queue = queue;
         }
     }
 
     private final Platform platform;
-    private final int coreCount;
-    private final CpuShares shares;
+    private final LoadAverage countLoad;
     private final List<WorkClass> classes = new ArrayList<>();
 
-    /** The slices that have a core, oldest first. */
-    private final ArrayDeque<Slice> runningSlices = new ArrayDeque<>();
-
-    private long timerNanos;
-    private boolean isDraining;
+    private volatile boolean isDraining;
 
     public Scheduler(Platform platform, int coreCount, long heapBytes, MeterRegistry metrics) {
         this.platform = platform;
-        this.coreCount = coreCount;
-        timerNanos = platform.getNanoTime();
-        shares = new CpuShares(coreCount, timerNanos);
+        long now = platform.getNanoTime();
+        countLoad = new LoadAverage(now);
         for (Priority priority : List.of(Priority.INTERACTIVE, Priority.WRITE, Priority.BULK, Priority.BACKGROUND)) {
-            classes.add(new WorkClass(priority, new ClassQueue(priority.getWorkerCount(coreCount), heapBytes)));
+            double share = priority == Priority.BULK ? MIN_BULK_SHARE : MIN_BACKGROUND_SHARE;
+            classes.add(new WorkClass(
+                    priority,
+                    new ClassQueue(priority.getWorkerCount(coreCount), heapBytes),
+                    priority.isDeferrable() ? new CpuBudget(coreCount, share, countLoad, now) : null));
             registerMetrics(classes.getLast(), metrics);
         }
     }
@@ -112,31 +115,51 @@ public final class Scheduler {
 
     /** Lifts the limits, so that the threads that wait for a slice finish soon. */
     void startDraining() {
-        synchronized (this) {
-            isDraining = true;
-        }
-        dispatchSlices();
+        isDraining = true;
+        classes.forEach(workClass -> dispatchSlices(workClass.priority, false));
     }
 
     void submitSlice(Slice slice) {
         enqueueSlice(slice);
-        dispatchSlices();
+        dispatchSlices(slice.account.priority, false);
     }
 
-    /** {@code next} continues the task, or is null if that has ended. */
-    void finishSlice(Slice slice, @Nullable Slice next, boolean releasesWorker) {
-        synchronized (this) {
-            WorkClass workClass = getWorkClass(slice.account.priority);
-            if (next != null) {
-                enqueueSlice(next);
-            }
-            slice.costNanos = Math.max(MIN_COST_NANOS, slice.costNanos);
-            workClass.runningCount -= runningSlices.remove(slice) ? 1 : 0;
-            workClass.chargedNanos += slice.costNanos;
-            workClass.queue.finishSlice(slice, next == null, releasesWorker);
-            shares.chargeTime(workClass.priority, slice.costNanos, platform.getNanoTime());
+    /** {@code next} continues the task, or is null if that has ended. The caller must call {@link #dispatchSlices} next. */
+    synchronized void finishSlice(Slice slice, @Nullable Slice next, boolean releasesWorker) {
+        WorkClass workClass = getWorkClass(slice.account.priority);
+        if (next != null) {
+            enqueueSlice(next);
         }
-        dispatchSlices();
+        slice.costNanos = Math.max(MIN_COST_NANOS, slice.costNanos);
+        workClass.runningCount--;
+        workClass.chargedNanos += slice.costNanos;
+        workClass.queue.finishSlice(slice, next == null, releasesWorker);
+        long now = platform.getNanoTime();
+        if (workClass.budget != null) {
+            workClass.budget.chargeTime(slice.costNanos, now);
+        } else if (workClass.priority == Priority.INTERACTIVE) {
+            countLoad.addSlices(-1, now);
+        }
+    }
+
+    /**
+     * Starts the slices of a class that may run now. If the caller is an idle worker of that class, it may get one of them
+     * back to run, which saves waking another thread. Threads are woken outside the lock, because they may preempt this one.
+     */
+    @Nullable
+    Slice dispatchSlices(Priority priority, boolean isIdleWorker) {
+        Slice ownSlice = null;
+        for (Slice next = takeSlice(priority); next != null; next = takeSlice(priority)) {
+            Slice slice = next;
+            if (slice.kind == Slice.Kind.WAKE_UP) {
+                slice.task.runSlice();
+            } else if (ownSlice == null && isIdleWorker && !isDraining && platform.canBlock()) {
+                ownSlice = slice;
+            } else {
+                platform.runOnWorker(priority, () -> new SlicedThread(this).runOnWorker(slice));
+            }
+        }
+        return ownSlice;
     }
 
     boolean mustYield(Slice slice) {
@@ -156,81 +179,47 @@ public final class Scheduler {
     private synchronized void enqueueSlice(Slice slice) {
         slice.submitNanos = platform.getNanoTime();
         getWorkClass(slice.account.priority).queue.addSlice(slice);
-    }
-
-    /** Wakes threads outside the lock, because a woken thread may preempt this one. */
-    private void dispatchSlices() {
-        for (Slice next = takeSlice(); next != null; next = takeSlice()) {
-            Slice slice = next;
-            if (slice.kind == Slice.Kind.WAKE_UP) {
-                slice.task.runSlice();
-            } else {
-                platform.runOnWorker(slice.account.priority, () -> new SlicedThread(this).runOnWorker(slice));
-            }
+        if (slice.account.priority == Priority.INTERACTIVE) {
+            countLoad.addSlices(1, slice.submitNanos);
         }
     }
 
-    private synchronized @Nullable Slice takeSlice() {
-        long now = platform.getNanoTime();
-        WorkClass workClass = selectClass(now);
-        if (workClass == null) {
+    private synchronized @Nullable Slice takeSlice(Priority priority) {
+        WorkClass workClass = getWorkClass(priority);
+        if (!workClass.queue.hasRunnableSlice()) {
             return null;
         }
-        if (runningSlices.size() == coreCount) {
-            long remainingNanos = runningSlices.element().startNanos + EXPIRY_NANOS - now;
-            if (remainingNanos > 0) {
-                setTimer(remainingNanos, now);
+        long now = platform.getNanoTime();
+        if (workClass.budget != null && !isDraining) {
+            // Running slices are not charged yet, and without them a class would take all cores at once.
+            long delayNanos = workClass.budget.getDelayNanos(workClass.runningCount * SLICE_NANOS, now);
+            if (delayNanos > 0) {
+                setTimer(workClass, delayNanos);
                 return null;
             }
-            getWorkClass(runningSlices.remove().account.priority).runningCount--;
         }
         Slice slice = workClass.queue.takeSlice();
-
         slice.startNanos = now;
-        runningSlices.add(slice);
-        shares.recordStart(workClass.priority);
         workClass.runningCount++;
         workClass.sliceCount++;
         workClass.waitNanos += now - slice.submitNanos;
         return slice;
     }
 
-    private @Nullable WorkClass selectClass(long now) {
-        WorkClass selected = null;
-        long lowestVirtualNanos = Long.MAX_VALUE;
-        for (WorkClass workClass : classes) {
-            if (workClass.queue.getWaitingCount() == 0) {
-                continue;
-            }
-            Priority priority = workClass.priority;
-            // Running slices are not charged yet, and without them one class would take all cores at once.
-            long runningNanos = workClass.runningCount * SLICE_NANOS;
-            long delayNanos = isDraining ? 0 : shares.getDelayNanos(priority, runningNanos, now);
-            long virtualNanos = shares.getVirtualNanos(priority, runningNanos);
-            if (delayNanos > 0) {
-                setTimer(delayNanos, now);
-            } else if (virtualNanos < lowestVirtualNanos && workClass.queue.hasRunnableSlice()) {
-                selected = workClass;
-                lowestVirtualNanos = virtualNanos;
-            }
-        }
-        return selected;
-    }
-
-    private void setTimer(long delayNanos, long now) {
-        if (timerNanos - now <= 0 || delayNanos + SLICE_NANOS < timerNanos - now) {
-            timerNanos = now + delayNanos;
-            platform.scheduleTask(delayNanos, () -> {
+    private void setTimer(WorkClass workClass, long delayNanos) {
+        if (!workClass.isTimerSet) {
+            workClass.isTimerSet = true;
+            platform.scheduleTask(Math.max(SLICE_NANOS, delayNanos), () -> {
                 synchronized (this) {
-                    timerNanos = timerNanos == now + delayNanos ? now : timerNanos;
+                    workClass.isTimerSet = false;
                 }
-                dispatchSlices();
+                dispatchSlices(workClass.priority, false);
             });
         }
     }
 
-    private synchronized double getCoreLimit(Priority priority) {
-        return shares.getCoreLimit(priority, platform.getNanoTime());
+    private synchronized double getCoreLimit(CpuBudget budget) {
+        return budget.getCoreLimit(platform.getNanoTime());
     }
 
     private void registerMetrics(WorkClass workClass, MeterRegistry metrics) {
@@ -249,8 +238,7 @@ public final class Scheduler {
                 .tags(tags)
                 .register(metrics);
         if (workClass.priority == Priority.BULK) {
-            Gauge.builder("orthant.bulk.limit.cores", this, scheduler -> scheduler.getCoreLimit(Priority.BULK))
-                    .register(metrics);
+            metrics.gauge("orthant.bulk.limit.cores", Objects.requireNonNull(workClass.budget), this::getCoreLimit);
         }
     }
 }

@@ -49,20 +49,28 @@ public final class SlicedThread {
 
     void runOnWorker(Slice granted) {
         isWorker = true;
-        beginSlice(granted);
-        runTask(granted.task);
+        for (Slice next = granted; next != null; next = runTask(next.task)) {
+            beginSlice(next);
+        }
     }
 
-    void runTask(Scheduler.Task task) {
+    /** Returns the slice that this worker must run next, if any. */
+    @Nullable
+    Slice runTask(Scheduler.Task task) {
         boolean hasEnded = true;
+        boolean hasThrown = true;
+        Slice next;
         CURRENT.set(this);
         try {
             hasEnded = task.runSlice();
+            hasThrown = false;
         } finally {
             CURRENT.set(null);
             Slice ended = endSlice();
             scheduler.finishSlice(ended, hasEnded ? null : new Slice(ended.account, Slice.Kind.LATER, task), isWorker);
+            next = scheduler.dispatchSlices(ended.account.priority, isWorker && !hasThrown);
         }
+        return next;
     }
 
     void awaitSlice(Account account, @Nullable Slice previous) {
@@ -72,6 +80,7 @@ public final class SlicedThread {
             scheduler.submitSlice(next);
         } else {
             scheduler.finishSlice(previous, next, false);
+            scheduler.dispatchSlices(account.priority, false);
         }
         turn.join();
         beginSlice(next);

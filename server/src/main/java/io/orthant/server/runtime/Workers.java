@@ -2,7 +2,7 @@ package io.orthant.server.runtime;
 
 /** Runs the work that must stay off the event loop. Callers bound the number of tasks that they submit. */
 public interface Workers {
-    /** The classes of work. Each except {@code LOG} has a guaranteed share of the cores. */
+    /** The classes of work. Each has threads of its own. */
     enum Priority {
         /** Interactive counts. */
         INTERACTIVE,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.server.runtime.Workers.Priority;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -20,16 +21,18 @@ class SchedulerTest implements Scheduler.Platform {
     private final Scheduler scheduler = new Scheduler(this, 2, 256 << 20, new SimpleMeterRegistry());
 
     @Test
-    void everyClassGetsItsShareInAnOverload() {
+    void bulkWorkAndMaintenanceKeepTheirSharesInAnOverload() {
         AtomicInteger counts = submitQueries(Priority.INTERACTIVE, 1, 2, 10_000);
         AtomicInteger writes = submitQueries(Priority.WRITE, 1, 2, 10_000);
         AtomicInteger bulk = submitQueries(Priority.BULK, 1, 2, 10_000);
         AtomicInteger maintenance = submitQueries(Priority.BACKGROUND, 1, 2, 10_000);
         runForMillis(1_000);
-        assertThat(counts).hasValueBetween(980, 1_020);
-        assertThat(writes).hasValueBetween(390, 410);
-        assertThat(bulk).hasValueBetween(290, 310);
-        assertThat(maintenance).hasValueBetween(290, 310);
+        List.of(counts, writes, bulk, maintenance).forEach(sliceCount -> sliceCount.set(0));
+        runForMillis(1_000);
+        assertThat(counts).hasValue(2_000);
+        assertThat(writes).hasValue(2_000);
+        assertThat(bulk).as("3% of 2 cores").hasValueBetween(58, 62);
+        assertThat(maintenance).as("10% of 2 cores").hasValueBetween(198, 202);
     }
 
     @Test
@@ -62,7 +65,7 @@ class SchedulerTest implements Scheduler.Platform {
                     .execute(() -> SlicedThread.chargeTime(Scheduler.SLICE_NANOS));
             runForMillis(4);
         }
-        assertThat(bulk).as("2 cores less three times 0.25").hasValueBetween(1_200, 1_300);
+        assertThat(bulk).as("2 cores / (1 + 3 * 0.125)^2").hasValueBetween(1_030, 1_090);
     }
 
     @Test

@@ -24,6 +24,9 @@ final class ClientQueues {
     /** The latency to which one client can raise that of the others, apart from its allowance. */
     private static final long TARGET_NANOS = MILLISECONDS.toNanos(150);
 
+    /** The fraction of its limit that an overloaded queue keeps while another client has queries in progress. */
+    private static final double CONTENDED_FRACTION = 1 / 3.0;
+
     /** A node's part of a burst starts at once. */
     private static final int ALLOWANCE = 64;
 
@@ -154,10 +157,11 @@ final class ClientQueues {
         }
 
         private double getLimit(long now) {
-            return completions.getSum(now)
-                    + (isOverloaded(now)
-                            ? (double) OVERLOAD_ALLOWANCE / Math.max(1, backloggedQueues.size())
-                            : ALLOWANCE);
+            if (!isOverloaded(now)) {
+                return completions.getSum(now) + ALLOWANCE;
+            }
+            double limit = completions.getSum(now) + (double) OVERLOAD_ALLOWANCE / Math.max(1, backloggedQueues.size());
+            return quota.getTotalAmount() > quota.getAmount(key.clientId()) ? limit * CONTENDED_FRACTION : limit;
         }
 
         /** Queries end in batches, each of which may empty the queue, so a recent refusal counts too. */
