@@ -34,6 +34,9 @@ final class BatchSender {
         CompletableFuture<Void> writeBatch(UpdateBatch updates, WriteOptions options);
     }
 
+    /** The node that receives an import is charged for all replicas, which apply its batches without a limit. */
+    private static final int REPLICA_COUNT = 3;
+
     private record Pending(ImportBatch batch, CompletableFuture<Void> acknowledgement) {}
 
     private final WriteCoordinator writes;
@@ -70,7 +73,7 @@ final class BatchSender {
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
         }
-        account.awaitTurn(batch.estimateCostNanos()).join();
+        account.awaitTurn(REPLICA_COUNT * batch.estimateCostNanos()).join();
         WriteOptions write = createWriteOptions(sentCount++);
         pendingBatches.add(new Pending(
                 batch,

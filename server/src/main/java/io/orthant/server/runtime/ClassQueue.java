@@ -3,7 +3,7 @@ package io.orthant.server.runtime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 
 /** The waiting slices of one class of work. Clients take turns, and so do the accounts of a client. The scheduler's lock guards it. */
 final class ClassQueue {
@@ -11,16 +11,20 @@ final class ClassQueue {
     private static final long HEAP_BYTES_PER_EXTRA_TASK = 32 << 20;
 
     private static final class Client extends RoundRobin.Member {
+        final long clientId;
         final RoundRobin<Account> accounts = new RoundRobin<>();
 
         /** Waiting or running. */
         int sliceCount;
+
+        Client(long clientId) {
+            this.clientId = clientId;
+        }
     }
 
     private final Map<Long, Client> clientsById = new HashMap<>();
     private final RoundRobin<Client> clients = new RoundRobin<>();
-    private final Predicate<Account> isAccountRunnable = this::isRunnable;
-    private final Predicate<Client> isClientRunnable = client -> client.accounts.hasMember(isAccountRunnable);
+
     private final FairQuota startedTasks;
 
     /** From this many started tasks on, only an account that has none may start one. */
@@ -42,7 +46,7 @@ final class ClassQueue {
             case FIRST, ACTION -> account.firstSlices.add(slice);
             case LATER, WAKE_UP -> account.laterSlices.add(slice);
         }
-        Client client = clientsById.computeIfAbsent(account.clientId, _ -> new Client());
+        Client client = clientsById.computeIfAbsent(account.clientId, Client::new);
         client.sliceCount++;
         client.accounts.addMember(account);
         clients.addMember(client);
@@ -50,14 +54,14 @@ final class ClassQueue {
         wakeUpCount += slice.kind == Slice.Kind.WAKE_UP ? 1 : 0;
     }
 
-    boolean hasRunnableSlice() {
-        return idleWorkerCount + wakeUpCount > 0 && clients.hasMember(isClientRunnable);
+    boolean hasRunnableSlice(LongPredicate isClientEligible) {
+        return idleWorkerCount + wakeUpCount > 0 && clients.hasMember(client -> isRunnable(client, isClientEligible));
     }
 
     /** Requires {@link #hasRunnableSlice}. A whole slice is charged in advance, so that the next core goes to another account. */
-    Slice takeSlice() {
-        Client client = Objects.requireNonNull(clients.selectMember(isClientRunnable));
-        Account account = Objects.requireNonNull(client.accounts.selectMember(isAccountRunnable));
+    Slice takeSlice(LongPredicate isClientEligible) {
+        Client client = Objects.requireNonNull(clients.selectMember(member -> isRunnable(member, isClientEligible)));
+        Account account = Objects.requireNonNull(client.accounts.selectMember(this::isRunnable));
         Slice slice = (account.laterSlices.isEmpty() ? account.firstSlices : account.laterSlices).remove();
         if (account.laterSlices.isEmpty() && account.firstSlices.isEmpty()) {
             client.accounts.removeSelected();
@@ -104,6 +108,10 @@ final class ClassQueue {
     private void changeStartedCount(Account account, int change) {
         account.startedCount += change;
         startedTasks.addAmount(account.clientId, change);
+    }
+
+    private boolean isRunnable(Client client, LongPredicate isClientEligible) {
+        return isClientEligible.test(client.clientId) && client.accounts.hasMember(this::isRunnable);
     }
 
     private boolean isRunnable(Account account) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public final class Scheduler {
     static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
     /** The fraction of the cores that bulk work gets however many counts wait. */
-    private static final double MIN_BULK_SHARE = Double.parseDouble(System.getProperty("x.bulk", "0.03"));
+    private static final double MIN_BULK_SHARE = 0.03;
 
     /** The same for maintenance. Checkpoints must keep up with the updates, and repair must end. */
     private static final double MIN_BACKGROUND_SHARE = 0.1;
@@ -73,6 +74,11 @@ public final class Scheduler {
             this.budget = budget;
             this.priority = priority;
             this.queue = queue;
+        }
+
+        /** Running slices are not charged yet, and without this estimate a class would take all cores at once. */
+        long getPendingNanos() {
+            return runningCount * SLICE_NANOS;
         }
     }
 
@@ -131,15 +137,16 @@ public final class Scheduler {
             enqueueSlice(next);
         }
         slice.costNanos = Math.max(MIN_COST_NANOS, slice.costNanos);
-        workClass.runningCount--;
+
         workClass.chargedNanos += slice.costNanos;
         workClass.queue.finishSlice(slice, next == null, releasesWorker);
         long now = platform.getNanoTime();
         if (workClass.budget != null) {
-            workClass.budget.chargeTime(slice.costNanos, now);
+            workClass.budget.chargeTime(slice.account.clientId, slice.costNanos, workClass.getPendingNanos(), now);
         } else if (workClass.priority == Priority.INTERACTIVE) {
             countLoad.addSlices(-1, now);
         }
+        workClass.runningCount--;
     }
 
     /**
@@ -186,19 +193,21 @@ public final class Scheduler {
 
     private synchronized @Nullable Slice takeSlice(Priority priority) {
         WorkClass workClass = getWorkClass(priority);
-        if (!workClass.queue.hasRunnableSlice()) {
+        LongPredicate isEligible = _ -> true;
+        if (!workClass.queue.hasRunnableSlice(isEligible)) {
             return null;
         }
         long now = platform.getNanoTime();
-        if (workClass.budget != null && !isDraining) {
-            // Running slices are not charged yet, and without them a class would take all cores at once.
-            long delayNanos = workClass.budget.getDelayNanos(workClass.runningCount * SLICE_NANOS, now);
-            if (delayNanos > 0) {
+        CpuBudget budget = isDraining ? null : workClass.budget;
+        long delayNanos = budget == null ? 0 : budget.getDelayNanos(workClass.getPendingNanos(), now);
+        if (budget != null && delayNanos > 0) {
+            isEligible = clientId -> budget.isExempt(clientId, now);
+            if (!workClass.queue.hasRunnableSlice(isEligible)) {
                 setTimer(workClass, delayNanos);
                 return null;
             }
         }
-        Slice slice = workClass.queue.takeSlice();
+        Slice slice = workClass.queue.takeSlice(isEligible);
         slice.startNanos = now;
         workClass.runningCount++;
         workClass.sliceCount++;

@@ -69,6 +69,18 @@ class SchedulerTest implements Scheduler.Platform {
     }
 
     @Test
+    void shortQueryRepaysNoDebtOfAnotherClient() {
+        submitQueries(Priority.INTERACTIVE, 1, 2, 10_000);
+        scheduler.createAccount(Priority.BULK, 1).execute(() -> SlicedThread.chargeTime(1_000 * Scheduler.SLICE_NANOS));
+        runForMillis(100);
+        AtomicInteger sameClient = submitQueries(Priority.BULK, 1, 1, 2);
+        AtomicInteger otherClient = submitQueries(Priority.BULK, 2, 1, 2);
+        runForMillis(10);
+        assertThat(sameClient).hasValue(0);
+        assertThat(otherClient).hasValue(8);
+    }
+
+    @Test
     void boundsStartedTasksAndFinishesAll() {
         AtomicInteger slices = submitQueries(Priority.BULK, 1, 100, 10);
         runForMillis(3_000);
