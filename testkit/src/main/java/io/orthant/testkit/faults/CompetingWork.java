@@ -7,7 +7,6 @@ import io.orthant.benchmarks.load.BenchmarkRun;
 import io.orthant.benchmarks.workload.Query;
 import io.orthant.benchmarks.workload.QueryGenerator;
 import io.orthant.client.OrthantClient;
-import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.TagSelection;
@@ -18,6 +17,10 @@ import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,9 +35,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** What a second client, with its own token if the cluster has tokens, does beside the reference workload. */
@@ -56,6 +61,8 @@ final class CompetingWork implements AutoCloseable {
     private static final List<String> EXPENSIVE_EXPRESSIONS = IntStream.rangeClosed(1, 100)
             .mapToObj(threshold -> "AT_LEAST(" + threshold + ", t*)")
             .toList();
+
+    private static final Pattern COUNT_FIELD = Pattern.compile("\"count\": ?(\\d+)");
 
     private final TestCluster cluster;
     private final BenchmarkRun run;
@@ -130,23 +137,40 @@ final class CompetingWork implements AutoCloseable {
         return busyMillis;
     }
 
-    /** The cluster may refuse these counts, but those that it answers are checked. */
-    void sendOverload(QueryGenerator queries, double countsPerSecond) {
-        sendAtRate(countsPerSecond, index -> {
-            Query query = queries.generateQuery(index);
-            run.recordAnswer(query, () -> {
-                try {
-                    return client.count(query.toExpression());
-                } catch (OrthantException exception) {
-                    return null;
-                }
+    /**
+     * The cluster may refuse these counts, but those that it answers are checked. They ignore {@code Retry-After}, and have
+     * their own I/O threads: the Java client's are shared, so their TLS handshakes would delay the measured requests.
+     */
+    void sendOverload(QueryGenerator queries, double countsPerSecond) throws IOException {
+        List<String> urls = cluster.getUrls();
+        try (HttpClient http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(createSslContext())
+                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .build()) {
+            sendAtRate(countsPerSecond, index -> {
+                Query query = queries.generateQuery(index);
+                run.recordAnswer(query, () -> tryCount(http, urls.get(index % urls.size()), query));
             });
-        });
+        }
+    }
+
+    private @Nullable Long tryCount(HttpClient http, String url, Query query) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + "/v1/count"))
+                .POST(BodyPublishers.ofString("{\"expression\": \"" + query.toExpression() + "\"}"));
+        if (token != null) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        return http.sendAsync(request.build(), BodyHandlers.ofString())
+                .thenApply(response -> COUNT_FIELD.matcher(response.body()))
+                .handle((matcher, failure) -> failure == null && matcher.find() ? Long.valueOf(matcher.group(1)) : null)
+                .join();
     }
 
     void stallUploads() throws IOException {
         List<Socket> sockets = new ArrayList<>();
-        SocketFactory factory = createSocketFactory();
+        SocketFactory factory =
+                token == null ? SocketFactory.getDefault() : createSslContext().getSocketFactory();
         try {
             for (URI url : cluster.getUrls().stream().map(URI::create).toList()) {
                 String request = "POST /v1/import?format=csv HTTP/1.1\r\nHost: " + url.getAuthority()
@@ -204,15 +228,14 @@ final class CompetingWork implements AutoCloseable {
         }
     }
 
-    private SocketFactory createSocketFactory() throws IOException {
+    private SSLContext createSslContext() throws IOException {
         Path security = cluster.getLauncher().getSecurityDirectory();
-        if (security == null) {
-            return SocketFactory.getDefault();
+        SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+        if (security != null) {
+            builder.trustManager(
+                    security.resolve(SecurityDirectory.CA_CERTIFICATE).toFile());
         }
-        SslContextBuilder builder = SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(security.resolve(SecurityDirectory.CA_CERTIFICATE).toFile());
-        return ((JdkSslContext) builder.build()).context().getSocketFactory();
+        return ((JdkSslContext) builder.build()).context();
     }
 
     /** Skips a request while {@link #MAX_IN_FLIGHT} others are unanswered, and returns after the last reply. */

@@ -86,8 +86,9 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
 
     @Option(
             names = "--overload-rate",
-            description = "Counts per second of the overloading client (default: ${DEFAULT-VALUE}).")
-    double overloadRate = 8_000;
+            description =
+                    "Counts per second of the overloading client (default: ${DEFAULT-VALUE}, about twice saturation).")
+    double overloadRate = 4_400;
 
     @Option(names = "--server-lib", paramLabel = "DIR", defaultValue = "${env:ORTHANT_SERVER_LIB}", hidden = true)
     @Nullable
