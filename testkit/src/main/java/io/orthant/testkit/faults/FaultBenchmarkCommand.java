@@ -40,6 +40,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     private static final Duration EVENT_DELAY = Duration.ofMillis(1_500);
 
     private static final int IMPORT_THREAD_COUNT = 16;
+    private static final int BURST_SIZE = 300;
     private static final int EXPORT_COUNT = 300;
     private static final int STALLED_EXPORT_COUNT = 30;
 
@@ -231,7 +232,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                         isIdle ? 0 : Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
                         isIdle ? 0 : LoadSettings.REFERENCE_UPDATES_PER_SECOND,
                         LoadSettings.REFERENCE_CONNECTION_COUNT,
-                        0,
+                        scenario == Scenario.BURSTS ? BURST_SIZE : 0,
                         hasExports ? EXPORT_COUNT : 0,
                         hasExports ? STALLED_EXPORT_COUNT : 0),
                 countClient);

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** What happens to the cluster during one measurement of {@link FaultBenchmarkCommand}. */
 enum Scenario {
     STEADY(15),
+    /** Adds 300 simultaneous counts every 10 s. */
+    BURSTS(22),
     PAUSE(6),
     /** All counts go to one node, the only one that their client is configured with, and that node is paused. */
     ENDPOINT_PAUSE(6),

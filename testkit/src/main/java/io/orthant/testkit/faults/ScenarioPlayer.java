@@ -75,7 +75,7 @@ final class ScenarioPlayer {
         String faultyNode = scenario == Scenario.ENDPOINT_PAUSE ? ENDPOINT_NODE_ID : findHottestLeader();
         ProxyNetwork network = cluster.getNetwork();
         switch (scenario) {
-            case STEADY, EXPORTS, COLD_START -> {}
+            case STEADY, BURSTS, EXPORTS, COLD_START -> {}
             case ROLLING_RESTART -> recordEvent(name, this::restartNodesInTurn);
             case ZONE_CUT -> {
                 recordEvent(name, this::cutZone);

@@ -22,6 +22,7 @@ final class ScenarioSummary {
         double seconds = measurement.settings().durationSeconds();
         LatencySummary whole = measurement.summarize(RequestKind.COUNT);
         LatencySummary exports = measurement.summarize(RequestKind.EXPORT);
+        LatencySummary bursts = measurement.summarize(RequestKind.BURST_COUNT);
         if (scenario == Scenario.STEADY) {
             steadyP99 = whole.p99();
         }
@@ -33,6 +34,7 @@ final class ScenarioSummary {
         int failureCount = otherFailureCount
                 + whole.failureCount()
                 + exports.failureCount()
+                + bursts.failureCount()
                 + measurement.summarize(RequestKind.UPDATE).failureCount();
         text.append(String.format(Locale.ROOT, "%s: %d, %.0f", scenario.getLabel(), failureCount, worstP99));
         if (events.isEmpty()) {
@@ -43,6 +45,9 @@ final class ScenarioSummary {
             double to = event.toEpochSeconds() - measurement.startEpochSeconds();
             String name = event.name().equals(scenario.getLabel()) ? "event" : event.name();
             appendPeriod(to > seconds ? name + " (outlasted the load)" : name, to - from, counts.summarize(from, to));
+        }
+        if (bursts.requestCount() > 0) {
+            text.append(String.format(Locale.ROOT, " | bursts: p99 %.0f", bursts.p99()));
         }
         if (exports.requestCount() > 0) {
             text.append(String.format(
