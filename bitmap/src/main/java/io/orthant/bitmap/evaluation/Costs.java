@@ -25,6 +25,9 @@ final class Costs {
     /** Hashing the IDs of one tile. */
     static final long SAMPLE_TILE = 30_000;
 
+    /** Finding one member of a tile, and hashing its ID. */
+    static final long SAMPLE_ROW = 8;
+
     /** Setting or testing the bit of one listed row. */
     static final long VALUE = 1;
 

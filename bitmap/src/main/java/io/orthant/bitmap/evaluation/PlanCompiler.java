@@ -3,6 +3,8 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +24,11 @@ final class PlanCompiler {
         Set<Expression> included = new LinkedHashSet<>();
         List<Expression> excluded = new ArrayList<>();
         collectFactors(expression, included, excluded);
+        List<Step> filters = new ArrayList<>();
+        extractSamples(included, false, firstRegister, filters);
+        extractSamples(excluded, true, firstRegister, filters);
         // Every tag is a subset of the known users, so those are read only if nothing else bounds the result.
-        if (!isBounded(included)) {
+        if (included.isEmpty()) {
             included.add(new Expression.All());
         }
         List<Expression> factors = new ArrayList<>(included);
@@ -38,25 +43,26 @@ final class PlanCompiler {
                 clauses = new ArrayList<>(List.of(Clause.ofRegisters(firstRegister)));
                 register = firstRegister + 1;
             }
-            if (factors.get(index) instanceof Expression.Sample sample) {
-                addStep(SampleStep.create(sample, register), register);
-                clauses.add(Clause.ofRegisters(register));
-            } else {
-                clauses.add(compileUnion(factors.get(index), register, index == included.size()));
-            }
+            clauses.add(compileUnion(factors.get(index), register, index == included.size()));
             register += clauses.getLast().registers().size();
         }
-        return new Intersection(clauses);
+        if (filters.isEmpty()) {
+            return new Intersection(clauses);
+        }
+        addStep(new Intersection(clauses).createStep(firstRegister, false), firstRegister);
+        steps.addAll(filters);
+        return new Intersection(List.of(Clause.ofRegisters(firstRegister)));
     }
 
-    /** The hash of a sample also selects rows that belong to no known user. */
-    private static boolean isBounded(Set<Expression> factors) {
-        for (Expression factor : factors) {
-            if (!(factor instanceof Expression.Sample)) {
-                return true;
+    /** Turns the samples among {@code factors} into filters, so that only the users in all other factors are hashed. */
+    private static void extractSamples(
+            Collection<Expression> factors, boolean isExcluded, int register, List<Step> filters) {
+        for (Iterator<Expression> iterator = factors.iterator(); iterator.hasNext(); ) {
+            if (iterator.next() instanceof Expression.Sample sample) {
+                filters.add(SampleStep.create(sample, isExcluded, register));
+                iterator.remove();
             }
         }
-        return false;
     }
 
     private static void collectFactors(Expression expression, Set<Expression> included, List<Expression> excluded) {

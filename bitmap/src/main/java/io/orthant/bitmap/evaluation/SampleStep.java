@@ -4,16 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.SampleFilter;
+import io.orthant.bitmap.rows.RowDictionary;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** Writes the rows whose ID hashes into a sample to {@code register}, whether or not they belong to a known user. */
-record SampleStep(SampleFilter filter, int register) implements TileStep {
-    static Step create(Expression.Sample sample, int register) {
+/** Removes from {@code register} the rows whose ID does not hash into a sample or, if {@code isExcluded}, those that do. */
+record SampleStep(SampleFilter filter, boolean isExcluded, int register) implements TileStep {
+    static Step create(Expression.Sample sample, boolean isExcluded, int register) {
         if (sample.fromBucket() == sample.toBucket()) {
-            return Step.fillRegister(register, 0);
+            return isExcluded ? _ -> Operation.FINISHED : Step.fillRegister(register, 0);
         }
         try {
             ByteBuffer keys = ByteBuffer.wrap(
@@ -24,6 +26,7 @@ record SampleStep(SampleFilter filter, int register) implements TileStep {
                             keys.getInt(),
                             computeFirstHash(sample.fromBucket()),
                             computeFirstHash(sample.toBucket()) - 1),
+                    isExcluded,
                     register);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK lacks SHA-256", e);
@@ -32,14 +35,55 @@ record SampleStep(SampleFilter filter, int register) implements TileStep {
 
     @Override
     public void processTile(Window window, int tile) {
-        Workspace workspace = window.workspace;
-        for (int row = 0; row < Bitsets.BITS; row += SampleFilter.BATCH_IDS) {
-            window.version
-                    .getDictionary()
-                    .readIds(tile * Bitsets.BITS + row, SampleFilter.BATCH_IDS, workspace.sampleIds);
-            filter.writeBits(window.locateTile(register, tile) + row / Byte.SIZE, workspace.sampleIds);
+        long bitset = window.locateTile(register, tile);
+        long sparseCost = Bitsets.count(bitset) * Costs.SAMPLE_ROW;
+        if (sparseCost > Costs.SAMPLE_TILE) {
+            filterAllRows(window, bitset, tile * Bitsets.BITS);
+        } else if (sparseCost > 0) {
+            filterMembers(window, bitset, tile * Bitsets.BITS);
         }
-        workspace.cost += Costs.SAMPLE_TILE;
+        window.workspace.cost += Costs.BITSET_TILE + Math.min(sparseCost, Costs.SAMPLE_TILE);
+    }
+
+    private void filterAllRows(Window window, long bitset, int firstRow) {
+        long[] ids = window.workspace.sampleIds;
+        for (int offset = 0; offset < Bitsets.BITS; offset += ids.length) {
+            window.version.getDictionary().readIds(firstRow + offset, ids.length, ids);
+            filter.hashIds(ids, ids.length);
+            for (int index = 0; index < ids.length; index += Long.SIZE) {
+                long address = bitset + (offset + index) / Byte.SIZE;
+                Memory.putLong(address, Memory.getLong(address) & ~findRemovedBits(ids, index));
+            }
+        }
+    }
+
+    private void filterMembers(Window window, long bitset, int firstRow) {
+        long[] ids = window.workspace.sampleIds;
+        char[] offsets = window.workspace.sampleOffsets;
+        RowDictionary dictionary = window.version.getDictionary();
+        for (int offset = 0; offset < Bitsets.BITS; ) {
+            int count = 0;
+            for (; offset < Bitsets.BITS && count <= ids.length - Long.SIZE; offset += Long.SIZE) {
+                for (long word = Memory.getLong(bitset + offset / Byte.SIZE); word != 0; word &= word - 1) {
+                    offsets[count++] = (char) (offset + Long.numberOfTrailingZeros(word));
+                }
+            }
+            for (int index = 0; index < count; index++) {
+                ids[index] = dictionary.getId(firstRow + offsets[index]);
+            }
+            filter.hashIds(ids, count);
+            for (int index = 0; index < count; index += Long.SIZE) {
+                long validBits = -1L >>> Math.max(0, index + Long.SIZE - count);
+                for (long word = findRemovedBits(ids, index) & validBits; word != 0; word &= word - 1) {
+                    Bitsets.clearBit(bitset, offsets[index + Long.numberOfTrailingZeros(word)]);
+                }
+            }
+        }
+    }
+
+    private long findRemovedBits(long[] hashes, int fromIndex) {
+        long selectedBits = filter.selectHashes(hashes, fromIndex);
+        return isExcluded ? selectedBits : ~selectedBits;
     }
 
     private static int computeFirstHash(int bucket) {

@@ -52,7 +52,8 @@ final class WarmUp {
     private void runRounds() {
         loadTags();
         List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
-        Plan sample = Plan.compile(ExpressionParser.parse("t1 AND SAMPLE(0, 10, salt)"));
+        Plan sample = Plan.compile(
+                ExpressionParser.parse("(t1 AND SAMPLE(0, 10, salt)) OR (t15 AND NOT SAMPLE(0, 10, salt))"));
         Evaluator evaluator = Evaluator.getForCurrentThread();
         for (int round = 0; round < ROUND_COUNT; round++) {
             applyUpdates();

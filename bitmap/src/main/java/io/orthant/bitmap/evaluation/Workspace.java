@@ -32,6 +32,7 @@ final class Workspace {
     final BitsetUnion bitsetUnion = new BitsetUnion();
     final FusedPass fusedPass = new FusedPass();
     final long[] sampleIds = new long[SampleFilter.BATCH_IDS];
+    final char[] sampleOffsets = new char[SampleFilter.BATCH_IDS];
     final Operand[] mergedLists = new Operand[Clause.MAX_TAGS];
 
     /** The sum of the {@link Costs} so far. */

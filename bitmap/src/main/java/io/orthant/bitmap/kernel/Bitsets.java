@@ -118,6 +118,10 @@ public final class Bitsets {
         return Memory.getInt(bitset, value >>> 5) >>> value & 1;
     }
 
+    public static void clearBit(long bitset, int value) {
+        Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) & ~(1 << value));
+    }
+
     public static void setBit(long bitset, int value) {
         Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) | 1 << value);
     }

@@ -20,29 +20,32 @@ public record SampleFilter(int firstKey, int secondKey, int firstHash, int lastH
     private static final int FIRST_MULTIPLIER = 569_420_461;
     private static final int SECOND_MULTIPLIER = 1_935_289_751;
 
-    /** Writes one bit for each of {@link #BATCH_IDS} {@code ids}, which it overwrites. */
-    public void writeBits(long target, long[] ids) {
-        mixLowHalves(ids, firstKey, 0);
-        mixLowHalves(ids, secondKey, -1L);
+    /** Replaces the first {@code count} of {@link #BATCH_IDS} {@code ids}, and the rest of their group of 64, with hashes. */
+    public void hashIds(long[] ids, int count) {
+        int paddedCount = (count + Long.SIZE - 1) & -Long.SIZE;
+        mixLowHalves(ids, paddedCount, firstKey, 0);
+        mixLowHalves(ids, paddedCount, secondKey, -1L);
+    }
+
+    /** Returns one bit for each of the 64 {@code hashes} from {@code fromIndex} on, which is set if the hash is selected. */
+    public long selectHashes(long[] hashes, int fromIndex) {
         long first = Integer.toUnsignedLong(firstHash);
         long width = Integer.toUnsignedLong(lastHash - firstHash);
-        for (int index = 0; index < BATCH_IDS; index += Long.SIZE) {
-            long word = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
-                word |= LongVector.fromArray(SPECIES, ids, index + lane)
-                                .sub(first)
-                                .and(0xFFFF_FFFFL)
-                                .compare(LE, width)
-                                .toLong()
-                        << lane;
-            }
-            Memory.putLong(target + index / Byte.SIZE, word);
+        long word = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
+            word |= LongVector.fromArray(SPECIES, hashes, fromIndex + lane)
+                            .sub(first)
+                            .and(0xFFFF_FFFFL)
+                            .compare(LE, width)
+                            .toLong()
+                    << lane;
         }
+        return word;
     }
 
     /** Mixes the low half of each value with {@code key} and with the bits of its high half in {@code highMask}. */
-    private static void mixLowHalves(long[] values, int key, long highMask) {
-        for (int index = 0; index < BATCH_IDS; index += SPECIES.length()) {
+    private static void mixLowHalves(long[] values, int count, int key, long highMask) {
+        for (int index = 0; index < count; index += SPECIES.length()) {
             LongVector vector = LongVector.fromArray(SPECIES, values, index);
             IntVector mixed = vector.lanewise(LSHR, Integer.SIZE)
                     .and(highMask)
