@@ -23,9 +23,33 @@ seconds in three alternating runs, over data that was already loaded.
 | 20 million pairs | 3.2, 3.1, 2.8 | 5.4, 5.5, 5.2 | 3.1, 3.4, 3.0 |
 | 10 million users, 3 columns | 2.7, 2.8, 2.7 | 4.0, 4.7, 4.2 | 3.0, 3.0, 3.2 |
 
-Parquet is slower than CSV. It was not profiled; the likely limit is the one thread that formats rows. Next, convert row groups in parallel.
+Parquet was slower than CSV; the next section has the remedies.
 
 The first load of the 20 million pairs, in random order into an almost empty cluster, took 82 s, and the second 21 s. The cause is not known.
+
+## Catching up with CSV
+
+A converter that feeds the CSV parser can at best tie. But the same CSV cut into eight files loaded in 1.7 to 2.0 s instead of 2.9 to 3.3, because
+one request has one node's four parsers. Parquet can be cut at its row groups without reading it, so a large file now loads as parallel requests.
+The price is that an invalid row no longer holds back the whole file, so files of up to 2 million rows, about the node's 64 MiB, stay one request.
+
+| Change | Effect |
+|---|---|
+| Typed getters and a byte buffer instead of a `String` per value and FastCSV's writer; with slices, not measured apart | CLI CPU for 20 million pairs fell from 10 to 15 s to 7.4 to 8.4 s |
+| Two Parquet files in the start-up cache's training | The gap on 10,000 pairs fell from 0.4 s to 0.15 s. The cache grew from 37 to 45 MB, and `count` starts about 30 ms later |
+| Connecting while the file opens; JFR off; no libdeflate look-up; a 64 MB young generation; huge pages; the parallel collector | No gain above the noise; dropped |
+| Only the C1 compiler | Saves 0.7 s of CPU and no time; dropped |
+| Sending bundles instead of CSV | Not built: the rules for IDs, tags, removals and errors would exist twice |
+
+The same setup as above, load average 24. Repeated loads are faster than above because the write path changed too.
+
+| Input | CSV | Parquet |
+|---|---|---|
+| 10,000 pairs | 0.44, 0.49, 0.45 | 0.61, 0.59, 0.58 |
+| 2 million pairs | 0.58, 0.61, 0.53 | 1.00, 0.95, 0.88 |
+| 20 million pairs | 1.73, 1.73, 1.83 | 1.71, 1.65, 1.62 |
+| 10 million users, 3 columns | 2.02, 1.93, 1.82 | 1.71, 1.61, 1.57 |
+| 3 million users with string IDs, 3 columns | 3.63, 3.68, 3.38 | 3.88, 3.67, 3.63 |
 
 ## A wrong guess
 
