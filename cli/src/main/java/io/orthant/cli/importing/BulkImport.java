@@ -169,7 +169,7 @@ public final class BulkImport {
             return response.updateCount();
         } catch (OrthantException e) {
             String detail = e.getDetail().replace("allow_empty=true", "--allow-empty");
-            if (settings.tag() == null && detail.contains("found no header")) {
+            if (settings.tag() == null && settings.columns().idColumn() == null && detail.contains("found no header")) {
                 detail += "; for a list of IDs, pass --tag; for other columns, --id-column and --tag-columns";
             }
             throw new OrthantException(e.getCode(), detail, e.getFailedRanges(), e);
@@ -259,9 +259,10 @@ public final class BulkImport {
             try {
                 pairCount.addAndGet(upload.send());
                 return;
-            } catch (IOException | UncheckedIOException e) {
-                Throwable cause = e instanceof UncheckedIOException ? e.getCause() : e;
-                throw new IllegalArgumentException("cannot read " + location + ": " + cause, e);
+            } catch (IOException e) {
+                throw Source.createReadError(location, e);
+            } catch (UncheckedIOException e) {
+                throw Source.createReadError(location, Objects.requireNonNull(e.getCause()));
             } catch (OrthantException e) {
                 if (!e.getCode().isRetryable() || !isRepeatable || attempt == MAX_ATTEMPTS) {
                     throw new OrthantException(e.getCode(), location + ": " + e.getDetail(), e.getFailedRanges(), e);

@@ -89,7 +89,7 @@ public record ImportSettings(
             ImportFormat sourceFormat = chooseParameters(source, content).format();
             return sourceFormat == ImportFormat.CSV || sourceFormat == ImportFormat.IDS;
         } catch (IOException e) {
-            throw new IllegalArgumentException("cannot read " + source.location() + ": " + e, e);
+            throw Source.createReadError(source.location(), e);
         }
     }
 

@@ -52,7 +52,8 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned) {
             case null -> "";
             case Double number -> formatFloatingPoint(number, 0x1p53);
             case Float number -> formatFloatingPoint(number, 0x1p24);
-            case BigDecimal number -> number.toPlainString();
+            // In CSV too, 25.0 is 25, and 25.00 stays.
+            case BigDecimal number -> (number.scale() == 1 ? number.stripTrailingZeros() : number).toPlainString();
             case byte[] bytes -> new String(bytes, UTF_8);
             default -> value.toString();
         };

@@ -10,6 +10,7 @@ import dev.hardwood.schema.SchemaNode;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.ColumnSelection;
+import io.orthant.server.ingest.InvalidImportException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ final class ParquetInputStream extends GeneratedInputStream {
     private static final HardwoodContext DECODERS = HardwoodContext.create(4);
 
     private final CsvBuffer csv = new CsvBuffer();
-    private final String location;
+
     private final ParquetFileReader file;
     private final RowReader rows;
     private final ParquetColumn[] readColumns;
@@ -38,20 +39,23 @@ final class ParquetInputStream extends GeneratedInputStream {
      * @param slice null reads all rows
      * @param progress receives the share of the file's bytes that further rows stand for
      */
-    ParquetInputStream(
-            Path path, @Nullable RowSlice slice, String location, TableColumns columns, LongConsumer progress)
+    ParquetInputStream(Path path, @Nullable RowSlice slice, TableColumns columns, LongConsumer progress)
             throws IOException {
-        this.location = location;
+
         this.progress = progress;
-        file = openFile(path, location);
+        file = openFile(path);
+        List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
+        // A node would take a header without the ID column for the first of a list of string IDs.
+        if (fields.stream().noneMatch(field -> ColumnSelection.isIdColumn(columns, field.name()))) {
+            file.close();
+            throw new InvalidImportException(
+                    "the Parquet file has no column " + TagNames.describe(columns.getIdColumnName())
+                            + ", only " + fields.stream().map(SchemaNode::name).toList()
+                            + "; rename the column of user IDs, or import with --id-column");
+        }
         try {
-            List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
             List<SchemaNode> readFields =
                     fields.stream().filter(field -> isRead(field, columns)).toList();
-            if (readFields.isEmpty()) {
-                throw new IOException("none of its columns is selected: "
-                        + fields.stream().map(SchemaNode::name).toList());
-            }
             // The header also names the other columns, so that the response reports them as ignored.
             Stream.concat(readFields.stream(), fields.stream())
                     .distinct()
@@ -69,13 +73,13 @@ final class ParquetInputStream extends GeneratedInputStream {
                     .build();
         } catch (IOException | RuntimeException e) {
             file.close();
-            throw createReadError(location, e);
+            throw createReadError(e);
         }
     }
 
     /** Returns the number of rows in each row group. */
-    static List<Long> readGroupRowCounts(Path path, String location) throws IOException {
-        try (ParquetFileReader file = openFile(path, location)) {
+    static List<Long> readGroupRowCounts(Path path) throws IOException {
+        try (ParquetFileReader file = openFile(path)) {
             return file.getFileMetaData().rowGroups().stream()
                     .map(RowGroup::numRows)
                     .toList();
@@ -94,7 +98,7 @@ final class ParquetInputStream extends GeneratedInputStream {
                 csv.endRow();
             }
         } catch (IOException | RuntimeException e) {
-            throw createReadError(location, e);
+            throw createReadError(e);
         }
         boolean hasMore = csv.getLength() >= PIECE_BYTES;
         csv.drainTo(output);
@@ -108,11 +112,11 @@ final class ParquetInputStream extends GeneratedInputStream {
         file.close();
     }
 
-    private static ParquetFileReader openFile(Path path, String location) throws IOException {
+    private static ParquetFileReader openFile(Path path) throws IOException {
         try {
             return ParquetFileReader.open(InputFile.of(path), DECODERS);
         } catch (IOException | RuntimeException e) {
-            throw createReadError(location, e);
+            throw createReadError(e);
         }
     }
 
@@ -126,8 +130,7 @@ final class ParquetInputStream extends GeneratedInputStream {
         return isSelected || (isScalar && ColumnSelection.canMarkRemoval(columns, field.name()));
     }
 
-    private static IOException createReadError(String location, Exception cause) {
-        return new IOException(
-                "the Parquet file " + location + " is damaged or unsupported: " + cause.getMessage(), cause);
+    private static IOException createReadError(Exception cause) {
+        return new IOException("the Parquet file is damaged or unsupported: " + cause.getMessage(), cause);
     }
 }

@@ -3,6 +3,7 @@ package io.orthant.cli.importing;
 import com.github.luben.zstd.ZstdInputStream;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.ImportBody;
+import io.orthant.server.ingest.InvalidImportException;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -62,7 +63,7 @@ public record Source(
         List<RowSlice> slices;
         try (InputStream stored = new BufferedInputStream(opener.open())) {
             slices = peekHex(stored).equals(PARQUET_PREFIX)
-                    ? RowSlice.splitRowGroups(ParquetInputStream.readGroupRowCounts(file, location), maxCount)
+                    ? RowSlice.splitRowGroups(ParquetInputStream.readGroupRowCounts(file), maxCount)
                     : List.of();
         } catch (IOException _) {
             return List.of(this); // The upload reports the error.
@@ -111,7 +112,7 @@ public record Source(
     private InputStream decodeContent(InputStream stored, TableColumns columns, LongConsumer progress)
             throws IOException {
         if (file != null && peekHex(stored).equals(PARQUET_PREFIX)) {
-            return new ParquetInputStream(file, slice, location, columns, progress);
+            return new ParquetInputStream(file, slice, columns, progress);
         }
         InputStream content = ZSTD_PREFIXES.stream().anyMatch(peekHex(stored)::startsWith)
                 ? new BufferedInputStream(new ZstdInputStream(stored))
@@ -124,7 +125,7 @@ public record Source(
         try (content;
                 OutputStream output = Files.newOutputStream(copy)) {
             content.transferTo(output);
-            return new ParquetInputStream(copy, null, location, columns, _ -> {});
+            return new ParquetInputStream(copy, null, columns, _ -> {});
         } finally {
             Files.delete(copy);
         }
@@ -135,6 +136,14 @@ public record Source(
         byte[] prefix = input.readNBytes(PARQUET_PREFIX.length() / 2);
         input.reset();
         return HexFormat.of().formatHex(prefix);
+    }
+
+    /** Returns the error for input that cannot be read. The message of a subclass of {@link IOException} may be only a path. */
+    static IllegalArgumentException createReadError(String location, IOException cause) {
+        String reason = cause.getClass() == IOException.class || cause instanceof InvalidImportException
+                ? cause.getMessage()
+                : cause.toString();
+        return new IllegalArgumentException("cannot read " + location + ": " + reason, cause);
     }
 
     /** Returns the file name without a compression suffix and a known extension. Other dots belong to the tag. */

@@ -24,6 +24,10 @@ public record TableColumns(@Nullable String idColumn, List<String> tagColumns) {
                                 .toList());
     }
 
+    public String getIdColumnName() {
+        return idColumn == null ? "user_id" : idColumn;
+    }
+
     public boolean hasTagColumns() {
         return !tagColumns.isEmpty();
     }

@@ -5,7 +5,6 @@ import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.TableColumns;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +15,17 @@ public final class ColumnSelection {
 
     /** Returns whether the column {@code name} holds the IDs, tags or operations of an import. */
     public static boolean isSelected(TableColumns columns, String name) {
-        return Stream.of(
-                        List.of(Objects.requireNonNullElse(columns.idColumn(), "user_id")),
-                        columns.hasTagColumns() ? columns.tagColumns() : TableLayout.TAG_NAMES,
-                        TableLayout.OP_NAMES)
-                .flatMap(List::stream)
-                .map(TableLayout::normalizeColumnName)
-                .anyMatch(TableLayout.normalizeColumnName(name)::equals);
+        return isIdColumn(columns, name)
+                || Stream.of(
+                                columns.hasTagColumns() ? columns.tagColumns() : TableLayout.TAG_NAMES,
+                                TableLayout.OP_NAMES)
+                        .flatMap(List::stream)
+                        .map(TableLayout::normalizeColumnName)
+                        .anyMatch(TableLayout.normalizeColumnName(name)::equals);
+    }
+
+    public static boolean isIdColumn(TableColumns columns, String name) {
+        return TableLayout.normalizeColumnName(name).equals(TableLayout.normalizeColumnName(columns.getIdColumnName()));
     }
 
     /** Returns whether an ignored column can mark a row as a removal. Among user attributes, its name must suggest that. */
@@ -43,7 +46,7 @@ public final class ColumnSelection {
             return "tag and tag_columns exclude each other";
         }
         List<String> names = new ArrayList<>(columns.tagColumns());
-        names.add(Objects.requireNonNullElse(columns.idColumn(), "user_id"));
+        names.add(columns.getIdColumnName());
         names.replaceAll(TableLayout::normalizeColumnName);
         if (names.contains("") || Set.copyOf(names).size() < names.size()) {
             return "the names in id_column and tag_columns must be different, and each needs a letter or digit";

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class InvalidImportException extends IOException {
     private static final long serialVersionUID = 1;
 
-    InvalidImportException(String message) {
+    public InvalidImportException(String message) {
         super(message);
     }
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +50,10 @@ record TableLayout(
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
     private static final Pattern STARTS_WITH_NUMBER = Pattern.compile("^[\\h\"]*\\d+[\\h\"]*([,;\t|]|$)");
+
+    /** The magic numbers after decoding as UTF-8. */
+    private static final Pattern PARQUET_OR_ZSTD = Pattern.compile("PAR1\\x15|\\(\\uFFFD/\\uFFFD");
+
     private static final Pattern GROUPED_DIGITS = Pattern.compile("[0-9]{1,3}(,[0-9]{3}){1,6}\\s*");
 
     /**
@@ -61,6 +64,10 @@ record TableLayout(
     static TableLayout findLayout(
             String sample, boolean hasTagParameter, TableColumns columns, TableUsage usage, IdType idType)
             throws InvalidImportException {
+        if (PARQUET_OR_ZSTD.matcher(sample).lookingAt()) {
+            throw new InvalidImportException(
+                    "the input is Parquet or zstd, which only orthant import reads; use that command, or send CSV, plain or in gzip");
+        }
         List<String> lines = sample.lines().limit(MAX_HEADER_LINE).toList();
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index);
@@ -103,7 +110,7 @@ record TableLayout(
                     ',', 0, List.of("user_id"), false, 0, ABSENT, Map.of(), ABSENT, isSingleLine, idType);
         }
         throw new InvalidImportException("found no header with the column" + (hasTagParameter ? " " : "s ")
-                + Objects.requireNonNullElse(columns.idColumn(), "user_id")
+                + columns.getIdColumnName()
                 + (hasTagParameter
                         ? ""
                         : " and " + (columns.hasTagColumns() ? String.join(", ", columns.tagColumns()) : "tag"))

@@ -1,12 +1,15 @@
 package io.orthant.testkit.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.QueryOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,6 +111,8 @@ class TableImportTest {
     @CsvSource(delimiter = '#', quoteCharacter = '`', textBlock = """
             $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns country --replace # no column
             $ORTHANT import $TABLES/users.parquet --tag-columns gender # --id-column
+            $ORTHANT import $TABLES/users.parquet --tag a # has no column "user_id"
+            $ORTHANT delete-users --file $TABLES/users.parquet # has no column "user_id"
             $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns devices # is a list
             $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns age,Age # must be different
             $ORTHANT import $TABLES/types.parquet --id-column rounded --tag-columns uid # scientific notation
@@ -124,6 +129,15 @@ class TableImportTest {
         assertThat(shell.runScript(command + " 2>&1 || echo exit code $?")).contains(expectedError, "exit code 2");
 
         assertThat(client.listTags("", null, 1000).tags()).isEqualTo(expectedTags);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pairs.parquet", "pairs.csv.zst"})
+    void nodeRefersParquetAndZstdToTheCommand(String fileName) throws IOException {
+        byte[] body = Files.readAllBytes(Path.of("src/test/resources/tables", fileName));
+
+        assertThatThrownBy(() -> client.importData(ImportFormat.CSV, null, false, body))
+                .hasMessageContaining("only orthant import reads");
     }
 
     private static long[] listUsers(String expression) {
