@@ -49,6 +49,14 @@ test("completes tags and operators from the keyboard", async () => {
   assert.equal(await page.locator(":focus").textContent(), "Save as tag");
 });
 
+test("counts tag ranges and samples, and compares a range as one operand", async () => {
+  const expression = "ANY(age:18 TO age:19) AND sports AND SAMPLE(0, 50.5, holdout)";
+  const page = await openPage(`#expression=${expression}`);
+  await waitForCount(page, Number(runOrthant(["count", expression])));
+  await page.locator(".overlap-table").getByText("ANY(age:18 TO age:19)").first().waitFor();
+  assert.equal(await page.locator(".overlap-table").getByText("holdout").count(), 0);
+});
+
 test("underlines errors and shows no count for them", async () => {
   const page = await openPage();
   await waitForCount(page, USER_COUNT);

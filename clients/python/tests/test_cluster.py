@@ -207,6 +207,9 @@ def test_writes_tags_with_any_name(client: Client, tmp_path: Path) -> None:
     client.drop_tag("copy")
     with pytest.warns(orthant.UnknownTagsWarning, match="copy"):
         assert client.count("copy", allow_unknown_tags=True) == 0
+    with pytest.warns(orthant.UnknownTagsWarning, match="copy"):
+        assert client.save_tag("empty-copy", "copy", allow_unknown_tags=True) == 0
+    client.drop_tag("empty-copy")
 
 
 def test_import_names_ignored_columns_and_refuses_an_empty_replace(client: Client, tmp_path: Path) -> None:

@@ -271,15 +271,11 @@ class Client:
 
     def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""
-        return int(
-            self._write(
-                "/v1/tags/save",
-                Kind.BULK_WRITE,
-                tag=tag,
-                expression=str(expression),
-                allow_unknown_tags=allow_unknown_tags,
-            )["count"]
+        response = self._write(
+            "/v1/tags/save", Kind.BULK_WRITE, tag=tag, expression=str(expression), allow_unknown_tags=allow_unknown_tags
         )
+        _warn_of_empty_tags(response, stacklevel=3)
+        return int(response["count"])
 
     def drop_tag(self, tag: str) -> None:
         """Delete a tag. Its users stay known."""
@@ -375,11 +371,7 @@ class Client:
 
     def _query(self, path: str, kind: Kind, **fields: Any) -> Any:
         response = self._send(Request(kind, path, _encode_body(self._timeout, **fields), self._timeout))
-        if unknown_tags := response.get("unknown_tags"):
-            warnings.warn(f"the unknown tags {unknown_tags} were read as empty", UnknownTagsWarning, stacklevel=3)
-        if unverified_tags := response.get("unverified_tags"):
-            message = f"no reachable range knows the tags {unverified_tags}, so they were read as empty"
-            warnings.warn(message, UnverifiedTagsWarning, stacklevel=3)
+        _warn_of_empty_tags(response, stacklevel=4)
         return response
 
     def _write(self, path: str, kind: Kind, **fields: Any) -> Any:
@@ -390,6 +382,14 @@ class Client:
     def _send(self, request: Request) -> Any:
         with self._dispatcher.send(request) as body:
             return json.load(body)
+
+
+def _warn_of_empty_tags(response: Any, stacklevel: int) -> None:
+    if unknown_tags := response.get("unknown_tags"):
+        warnings.warn(f"the unknown tags {unknown_tags} were read as empty", UnknownTagsWarning, stacklevel=stacklevel)
+    if unverified_tags := response.get("unverified_tags"):
+        message = f"no reachable range knows the tags {unverified_tags}, so they were read as empty"
+        warnings.warn(message, UnverifiedTagsWarning, stacklevel=stacklevel)
 
 
 def _encode_update(update: Update) -> dict[str, Any]:

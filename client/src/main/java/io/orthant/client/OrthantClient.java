@@ -287,12 +287,21 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Long> saveTagAsync(String tag, String expression, boolean allowUnknownTags) {
+        return sendSave(tag, expression, allowUnknownTags).thenApply(CountResponse::count);
+    }
+
+    /** Like {@link #saveTag}, and also returns the tags that were read as empty. */
+    public CountResponse saveTagWithDetails(String tag, String expression, boolean allowUnknownTags) {
+        return await(sendSave(tag, expression, allowUnknownTags));
+    }
+
+    private CompletableFuture<CountResponse> sendSave(String tag, String expression, boolean allowUnknownTags) {
         return sendWrite("/v1/tags/save", RequestKind.BULK_WRITE, json -> {
                     json.writeStringField("tag", tag);
                     json.writeStringField("expression", expression);
                     json.writeBooleanField("allow_unknown_tags", allowUnknownTags);
                 })
-                .thenApply(body -> Bodies.parseCount(body).count());
+                .thenApply(Bodies::parseCount);
     }
 
     public void dropTag(String tag) {

@@ -27,7 +27,18 @@ public final class DropCommand implements Runnable {
         }
         try (OrthantClient client = connection.connect()) {
             tags.stream().filter(tag -> tag.contains("*")).forEach(tag -> requireExistingTag(client, tag));
+            if (prefix != null) {
+                requireLiteralPrefix(client, prefix);
+            }
             System.out.println(prefix == null ? client.dropTags(tags) : client.dropPrefix(prefix));
+        }
+    }
+
+    /** Refuses a prefix that was probably meant as a pattern, and would silently match nothing. */
+    static void requireLiteralPrefix(OrthantClient client, String prefix) {
+        if (prefix.contains("*") && client.listTags(prefix, null, 1).tags().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "no tag starts with " + TagNames.describe(prefix) + "; a prefix is literal, so omit the *");
         }
     }
 

@@ -8,20 +8,39 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "retention", description = "Set, delete or list the rules that drop idle tags.")
 public final class RetentionCommand {
+    /** Other options read a bare number as seconds. Here, a user who means days would lose the tags. */
+    static final class MaxIdleConverter implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            if (text.matches("[0-9]+")) {
+                throw new TypeConversionException(
+                        "'" + text + "' needs a unit, such as " + text + "d or " + text + "s");
+            }
+            return DurationConverter.parseDuration(text);
+        }
+    }
+
     @Command(
             name = "set",
             description = "Drop each tag of a prefix once it has had no add, save, replace or restore for MAX_IDLE.")
     void setRule(
             @Parameters(paramLabel = "PREFIX") String prefix,
-            @Parameters(paramLabel = "MAX_IDLE", description = "A duration such as 90d or 12h, or a number of seconds.")
+            @Parameters(
+                            paramLabel = "MAX_IDLE",
+                            description = "A duration with its unit, such as 90d or 12h.",
+                            converter = MaxIdleConverter.class)
                     Duration maxIdle,
             @Mixin ConnectionOptions connection) {
+
         try (OrthantClient client = connection.connect()) {
+            DropCommand.requireLiteralPrefix(client, prefix);
             client.getAdmin().setRetention(prefix, maxIdle);
         }
     }

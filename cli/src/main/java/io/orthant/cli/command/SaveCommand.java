@@ -1,6 +1,7 @@
 package io.orthant.cli.command;
 
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.CountResponse;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,7 +26,9 @@ public final class SaveCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
-            Terminal.printCount(client.saveTag(tag, expression, allowUnknownTags));
+            CountResponse response = client.saveTagWithDetails(tag, expression, allowUnknownTags);
+            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            Terminal.printCount(response.count());
         }
         return 0;
     }

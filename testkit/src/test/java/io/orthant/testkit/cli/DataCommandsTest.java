@@ -210,6 +210,7 @@ class DataCommandsTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.errors()).contains("visited:2026-12-0*", "nothing was dropped");
+        assertThat(shell.tryOrthant("drop", "--prefix", "visited:*").exitCode()).isEqualTo(2);
         assertThat(cluster.getClient().listTags("visited:", null, 10).tags()).hasSize(2);
         shell.runOrthant("drop", "visited:5*");
         assertThat(shell.runOrthant("tags", "--prefix", "visited:")).isEqualTo("tag,count\nvisited:2026-12-01,1\n");
@@ -221,8 +222,14 @@ class DataCommandsTest {
         shell.runOrthant("retention", "set", "expiring:kept", "90d");
         shell.runOrthant("retention", "set", "expiring:", "1s");
         assertThat(shell.runOrthant("retention", "list")).contains("expiring:kept", "7776000");
-        assertThat(shell.tryOrthant("retention", "set", "expiring:kept", "0").exitCode())
-                .isEqualTo(2);
+        for (String maxIdle : List.of("0", "0s", "90", "a week")) {
+            assertThat(shell.tryOrthant("retention", "set", "expiring:kept", maxIdle)
+                            .exitCode())
+                    .as(maxIdle)
+                    .isEqualTo(2);
+        }
+        assertThat(shell.tryOrthant("retention", "set", "expiring:*", "90d").errors())
+                .contains("omit the *");
         assertThat(shell.tryOrthant("retention", "delete", "expiring").exitCode())
                 .isEqualTo(2);
 
@@ -234,6 +241,14 @@ class DataCommandsTest {
         assertThat(cluster.getClient().getAdmin().listRetentionRules())
                 .containsExactly(new RetentionRule("expiring:kept", 7_776_000));
         assertThat(cluster.getClient().count("expiring:kept")).isOne();
+    }
+
+    @Test
+    void saveNamesTheUnknownTagsThatItReadAsEmpty() throws IOException {
+        Shell.Result result = shell.tryOrthant("save", "saved-empty", "misspelt", "--allow-unknown-tags");
+
+        assertThat(result.output()).isEqualTo("0\n");
+        assertThat(result.errors()).contains("read as empty: misspelt");
     }
 
     @Test
