@@ -72,6 +72,7 @@ final class LoadReport {
     }
 
     final Requests counts = new Requests();
+    final Requests competingCounts = new Requests();
     final Requests updates = new Requests();
 
     private final Simulation simulation;
@@ -92,6 +93,10 @@ final class LoadReport {
         simulation.getNetwork().setObserver((_, _, _, _, _) -> messageCount++);
     }
 
+    boolean isComplete() {
+        return counts.isComplete() && competingCounts.isComplete() && updates.isComplete();
+    }
+
     void endLoad() {
         double elapsedNanos = simulation.getNanoTime() - startNanos;
         LongSummaryStatistics busy = startBusyNanosByProcess.entrySet().stream()
@@ -108,6 +113,7 @@ final class LoadReport {
 
     @Override
     public String toString() {
-        return usage + "\n  counts  " + counts + "\n  updates " + updates;
+        return usage + "\n  counts  " + counts + "\n  updates " + updates
+                + (competingCounts.sentCount == 0 ? "" : "\n  second client " + competingCounts);
     }
 }

@@ -34,6 +34,7 @@ final class LoadRun {
     private final RandomGenerator random;
     private final int rangeCount;
     private List<SimulatedNode> entryNodes;
+    private int competingCountsPerSecond;
 
     LoadRun(long seed, int nodeCount) {
         rangeCount = 4 * nodeCount;
@@ -67,6 +68,11 @@ final class LoadRun {
         entryNodes = entryNodes.stream().filter(node -> !nodes.contains(node)).toList();
     }
 
+    /** Adds counts from a second client to later measurements. */
+    void setCompetingRate(int countsPerSecond) {
+        competingCountsPerSecond = countsPerSecond;
+    }
+
     List<SimulatedNode> listZone(int zoneIndex) {
         return IntStream.range(0, cluster.getNodes().size())
                 .filter(index -> index % ZONE_COUNT == zoneIndex)
@@ -80,27 +86,32 @@ final class LoadRun {
         for (int second = 0; second < seconds; second++) {
             simulation.schedule(
                     SECONDS.toNanos(second),
-                    () -> IntStream.range(0, burstSize).forEach(_ -> sendCount(report.counts)));
+                    () -> IntStream.range(0, burstSize).forEach(_ -> sendCount(report.counts, 0)));
         }
         long endNanos = simulation.getNanoTime() + SECONDS.toNanos(seconds);
-        int requestsPerSecond = countsPerSecond + updatesPerSecond;
+        int requestsPerSecond = countsPerSecond + competingCountsPerSecond + updatesPerSecond;
         while (simulation.getNanoTime() < endNanos) {
-            if (random.nextInt(requestsPerSecond) < countsPerSecond) {
-                sendCount(report.counts);
+            int draw = random.nextInt(requestsPerSecond);
+            if (draw < countsPerSecond) {
+                sendCount(report.counts, 0);
+            } else if (draw < countsPerSecond + competingCountsPerSecond) {
+                sendCount(report.competingCounts, 1);
             } else {
                 sendUpdate(report.updates);
             }
             simulation.runFor(Duration.ofNanos((long) (random.nextExponential() * 1e9 / requestsPerSecond)));
         }
         report.endLoad();
-        simulation.waitUntil(() -> report.counts.isComplete() && report.updates.isComplete(), TIMEOUT.multipliedBy(2));
+        simulation.waitUntil(report::isComplete, TIMEOUT.multipliedBy(2));
         return report;
     }
 
-    private void sendCount(LoadReport.Requests requests) {
+    private void sendCount(LoadReport.Requests requests, long clientId) {
         SimulatedNode node = entryNodes.get(random.nextInt(entryNodes.size()));
         Trace trace = startTrace(node);
-        ReadOptions options = new ReadOptions(IdInterval.ALL, false, TIMEOUT.toMillis()).withTrace(trace);
+        ReadOptions options = new ReadOptions(IdInterval.ALL, false, TIMEOUT.toMillis())
+                .withTrace(trace)
+                .withClientId(clientId);
         node.sendRequest(
                 "count",
                 TIMEOUT,

@@ -16,6 +16,9 @@ enum LoadScenario {
     HIGH_RATE(4_000),
     OVERLOAD(10_000),
 
+    /** A second client adds 16,000 counts per second, over twice the saturation of 36 nodes. */
+    OVERLOADING_CLIENT(1_000),
+
     /** 300 counts at once, each second. */
     BURSTS(100),
 
@@ -61,6 +64,7 @@ enum LoadScenario {
                 run.excludeEntryNodes(zone);
                 zone.forEach(node -> simulation.getNetwork().isolateNode(node.getNodeId()));
             }
+            case OVERLOADING_CLIENT -> run.setCompetingRate(16_000);
             default -> {}
         }
         return run.measureLoad(SECONDS, countsPerSecond, UPDATES_PER_SECOND, this == BURSTS ? 300 : 0);

@@ -23,6 +23,16 @@ class LoadScenarioTest {
     }
 
     @Test
+    void overloadRefusesOnlyTheClientThatCausesIt() {
+        LoadReport report = LoadScenario.OVERLOADING_CLIENT.measure(1, 9);
+        assertThat(report.competingCounts.getFailureCount()).as("%s", report).isPositive();
+        assertThat(report.counts.getFailureCount() + report.updates.getFailureCount())
+                .as("%s", report)
+                .isZero();
+        assertThat(report.counts.getQuantileMillis(0.99)).as("%s", report).isLessThan(1_000);
+    }
+
+    @Test
     void overloadQueuesCountsButNotUpdates() {
         LoadReport report = LoadScenario.OVERLOAD.measure(1, CLUSTER_SIZE);
         assertThat(report.counts.getMeanMillis(Stage.WORKER_QUEUE))
