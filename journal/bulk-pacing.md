@@ -1,5 +1,7 @@
 # Pacing exports and imports
 
+[one-scheduler.md](one-scheduler.md) has since replaced these pacers.
+
 **Problem.** On the `local` profile at 500 counts/s, 300 exports raised the count p50 from 14 to 324 ms and p99 to 3,438 ms.
 Low thread priority covers only evaluation and encoding. HTTP, the audit log, the event loop, the collector and the reading
 clients all scale with the export rate. The Java client also sends one request per range, eight at a time, so 300 exports

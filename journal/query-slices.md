@@ -1,5 +1,7 @@
 # Queries in slices
 
+[one-scheduler.md](one-scheduler.md) has since replaced `QueryScheduler`.
+
 ## Problem
 
 An evaluation of a range held its worker until it ended, and checked for cancellation only before it began. Wide queries waited in one

@@ -28,6 +28,8 @@ Only the last was built.
 A body in a file switches to streaming as soon as a permit is free. Its blocks are verified by CRC32C on the way back. A JSON buffer
 doubles as bytes arrive. The pipe of an upload shrank from 1 MiB to 256 KiB, and the limit on uploads bounds it instead of the budget.
 
+One client may have seven eighths of the uploads that the others leave.
+
 ## Limits
 
 - A body above 1 GiB, or one above 64 KiB on a disk with less than 2 GiB free, still needs a streaming permit, which stalled uploads can

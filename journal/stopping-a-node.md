@@ -10,6 +10,9 @@ A stopping node does what a node with a stalled disk already did: on every tick 
 does not campaign, so the controller cannot give one back. It serves until it leads nothing, for at most 500 ms, which is what stopping
 a whole cluster costs. Asking the controller for a drain was rejected without a trial: it moves a few leaderships at a time, and may be down.
 
+It then closes its HTTP listener, answers with `Connection: close`, and waits up to 2 s for the requests in progress. Before, a caller without retries saw
+those as resets. The figures below predate that.
+
 ## Result
 
 Three nodes on a shared machine, six ranges. One client counts and one updates all ranges through n3, with pauses of 10 ms; n1 gets SIGTERM.

@@ -6,7 +6,6 @@ Restore one with `git diff --binary BASE COMMIT | git apply --3way`.
 | Draft | Commit | Base |
 |---|---|---|
 | More kinds of ID in the tests and the benchmark | 255cf40 | 43cda2d |
-| One scheduler | 7c230de | 5420fd7 |
 | One scatter-gather with stage timers, and three loosened tests | e78a1d9 | 5420fd7 |
 | Replica groups | e829b4f | 56d7f28 |
 | Extensible messages | 1049781 | 43cda2d |

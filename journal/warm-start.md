@@ -19,5 +19,7 @@ The price is that every restart takes 8 s longer. Tests set `ORTHANT_WARM_UP=0`.
 
 - In one run each, without TLS, the 8 s held 9,330 operations with `-XX:ActiveProcessorCount=4` on 32 cores, but only **352** when pinned to two CPUs.
   That loads the classes, and is too few calls for the optimizing compiler.
+- On two CPUs, founding and loading the temporary cluster take 4 of the 8 s, and even 30 s hold only 4,160 operations. The optimizing compiler alone needs over
+  15 CPU seconds, so no ordering makes two cores warm within 15 s. The evaluator's warm-up then continues beside the first requests.
 - Three nodes never act as roots, aggregators or relays. Backups and string IDs are not exercised either.
 - The native heaps of the temporary nodes stay allocated.
