@@ -48,6 +48,30 @@ class FanOutTrafficTest {
     }
 
     @Test
+    void smallClusterWithManyRangesSharesItsRounds() {
+        ReadCluster cluster = new ReadCluster(1, 12, FanOut.DEFAULT, true, 3);
+        cluster.loadOneUserPerRange("a", 240, RANGE_SIZE, 100L << 20);
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        Set<String> frameSenders = new HashSet<>();
+        cluster.simulation.getNetwork().setObserver((sender, _, _, message, _) -> {
+            if (message instanceof Message.Call call
+                    && call.request() instanceof Request.Frame frame
+                    && !frame.jobs().isEmpty()) {
+                frameSenders.add(sender);
+            }
+        });
+
+        for (ReadCluster.TestNode node : cluster.nodes) {
+            assertThat(cluster.simulation
+                            .awaitResult(node.queries().count("a", ReadCluster.EVERYWHERE))
+                            .count())
+                    .isEqualTo(240);
+        }
+
+        assertThat(frameSenders).hasSizeBetween(1, 2);
+    }
+
+    @Test
     void simultaneousExportPlansShareFramesAndKeepTheirOwnCounts() {
         ReadCluster cluster = createLoadedCluster();
         cluster.addUsers("b", RANGE_SIZE, RANGE_SIZE + 1);

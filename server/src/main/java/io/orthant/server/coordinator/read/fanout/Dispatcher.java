@@ -27,7 +27,7 @@ public final class Dispatcher {
     private final DelegateService bulkService;
 
     public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
-        reader = new QuorumReader(environment, view, rpc, fanOut.maxDirectNodeCount());
+        reader = new QuorumReader(environment, view, rpc, () -> fanOut.isDirect(view));
         Delegator forwarder = new Delegator(environment, view, rpc, reader, DelegateRole.ROOT, fanOut);
         Delegator tree = new Delegator(environment, view, rpc, reader, DelegateRole.AGGREGATOR, fanOut);
         bulkTree = new Delegator(environment, view, rpc, reader, DelegateRole.BULK_AGGREGATOR, fanOut);

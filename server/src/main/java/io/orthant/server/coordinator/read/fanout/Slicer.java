@@ -47,7 +47,7 @@ final class Slicer {
 
     /** Returns no slices if {@code interval} should be read directly. */
     List<Slice> getSlices(IdInterval interval) {
-        if (view.getNodes().size() <= fanOut.maxDirectNodeCount()) {
+        if (fanOut.isDirect(view)) {
             return List.of();
         }
         Layout layout = cachedLayout;

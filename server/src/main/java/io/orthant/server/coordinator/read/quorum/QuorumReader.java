@@ -9,6 +9,7 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Runs batches directly against the replicas. Only the event loop may call it. */
 public final class QuorumReader {
@@ -27,13 +28,13 @@ public final class QuorumReader {
      */
     final Map<Long, String> fallbackEvaluators = new HashMap<>();
 
-    private final int maxDirectNodeCount;
+    private final BooleanSupplier isDirect;
     private long capacityCheckNanos = -1;
     private boolean hadSpareCapacity;
 
-    /** In a cluster of up to {@code maxDirectNodeCount} nodes, every node coordinates its own queries. */
-    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, int maxDirectNodeCount) {
-        this.maxDirectNodeCount = maxDirectNodeCount;
+    /** @param isDirect whether every node coordinates its own queries */
+    public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, BooleanSupplier isDirect) {
+        this.isDirect = isDirect;
         this.view = view;
         hedgePolicy = new HedgePolicy(
                 rpc, new ReplicaHedgeRule(rpc.getDetector(), this::hasSpareCapacity), environment.metrics());
@@ -50,7 +51,7 @@ public final class QuorumReader {
      * would divert on noise, and fill the followers' caches for nothing (journal/evaluator-choice.md).
      */
     boolean seesBacklogs() {
-        return view.getNodes().size() > maxDirectNodeCount;
+        return !isDirect.getAsBoolean();
     }
 
     boolean hasLongBacklog(String nodeId) {
