@@ -9,10 +9,9 @@ import java.util.Arrays;
 
 /** Formats CSV without creating a string per value. Each append adds a field and its separator. */
 final class CsvBuffer {
-    private static final int MAX_LONG_LENGTH = 20;
+    private static final int MAX_DIGIT_COUNT = 19;
 
-    private final byte[] digits = new byte[MAX_LONG_LENGTH];
-    private byte[] bytes = new byte[64 << 10];
+    private byte[] bytes = new byte[256 << 10];
     private int length;
 
     void appendEmpty() {
@@ -22,21 +21,33 @@ final class CsvBuffer {
 
     void appendInteger(long value, boolean isUnsigned) {
         if (value < 0) {
-            appendText((isUnsigned ? Long.toUnsignedString(value) : Long.toString(value)).getBytes(US_ASCII));
+            appendFormatted(isUnsigned ? Long.toUnsignedString(value) : Long.toString(value));
             return;
         }
-        int start = digits.length;
-        for (long rest = value; rest > 0 || start == digits.length; rest /= 10) {
-            digits[--start] = (byte) ('0' + rest % 10);
+        ensureCapacity(MAX_DIGIT_COUNT + 1);
+        int start = length;
+        int end = start + 1;
+        for (long limit = 10; value >= limit && end - start < MAX_DIGIT_COUNT; limit *= 10) {
+            end++;
         }
-        appendUnquoted(digits, start);
+        long rest = value;
+        for (int index = end - 1; index >= start; index--, rest /= 10) {
+            bytes[index] = (byte) ('0' + rest % 10);
+        }
+        bytes[end] = ',';
+        length = end + 1;
     }
 
-    void appendText(byte[] utf8) {
-        if (TableImportReader.needsQuotes(utf8)) {
-            appendQuoted(utf8);
+    /** Appends a number, time or other value that has no character that needs quotes. */
+    void appendFormatted(String value) {
+        appendUnquoted(value.getBytes(US_ASCII), 0, value.length());
+    }
+
+    void appendText(byte[] utf8, int start, int end) {
+        if (TableImportReader.needsQuotes(utf8, start, end)) {
+            appendQuoted(Arrays.copyOfRange(utf8, start, end));
         } else {
-            appendUnquoted(utf8, 0);
+            appendUnquoted(utf8, start, end);
         }
     }
 
@@ -49,19 +60,14 @@ final class CsvBuffer {
         bytes[length - 1] = '\n';
     }
 
-    int getLength() {
-        return length;
-    }
-
-    void drainTo(ByteArrayOutputStream output) {
+    void writeTo(ByteArrayOutputStream output) {
         output.write(bytes, 0, length);
-        length = 0;
     }
 
-    private void appendUnquoted(byte[] field, int start) {
-        ensureCapacity(field.length + 1);
-        System.arraycopy(field, start, bytes, length, field.length - start);
-        length += field.length - start;
+    private void appendUnquoted(byte[] source, int start, int end) {
+        ensureCapacity(end - start + 1);
+        System.arraycopy(source, start, bytes, length, end - start);
+        length += end - start;
         bytes[length++] = ',';
     }
 
