@@ -9,9 +9,10 @@ import java.util.Arrays;
 
 /** Formats CSV without creating a string per value. Each append adds a field and its separator. */
 final class CsvBuffer {
-    private static final int MAX_DIGIT_COUNT = 19;
+    private static final int MAX_LONG_LENGTH = 20;
 
-    private byte[] bytes = new byte[256 << 10];
+    private final byte[] digits = new byte[MAX_LONG_LENGTH];
+    private byte[] bytes = new byte[64 << 10];
     private int length;
 
     void appendEmpty() {
@@ -21,33 +22,21 @@ final class CsvBuffer {
 
     void appendInteger(long value, boolean isUnsigned) {
         if (value < 0) {
-            appendFormatted(isUnsigned ? Long.toUnsignedString(value) : Long.toString(value));
+            appendText((isUnsigned ? Long.toUnsignedString(value) : Long.toString(value)).getBytes(US_ASCII));
             return;
         }
-        ensureCapacity(MAX_DIGIT_COUNT + 1);
-        int start = length;
-        int end = start + 1;
-        for (long limit = 10; value >= limit && end - start < MAX_DIGIT_COUNT; limit *= 10) {
-            end++;
+        int start = digits.length;
+        for (long rest = value; rest > 0 || start == digits.length; rest /= 10) {
+            digits[--start] = (byte) ('0' + rest % 10);
         }
-        long rest = value;
-        for (int index = end - 1; index >= start; index--, rest /= 10) {
-            bytes[index] = (byte) ('0' + rest % 10);
-        }
-        bytes[end] = ',';
-        length = end + 1;
+        appendUnquoted(digits, start);
     }
 
-    /** Appends a number, time or other value that has no character that needs quotes. */
-    void appendFormatted(String value) {
-        appendUnquoted(value.getBytes(US_ASCII), 0, value.length());
-    }
-
-    void appendText(byte[] utf8, int start, int end) {
-        if (TableImportReader.needsQuotes(utf8, start, end)) {
-            appendQuoted(Arrays.copyOfRange(utf8, start, end));
+    void appendText(byte[] utf8) {
+        if (TableImportReader.needsQuotes(utf8)) {
+            appendQuoted(utf8);
         } else {
-            appendUnquoted(utf8, start, end);
+            appendUnquoted(utf8, 0);
         }
     }
 
@@ -60,14 +49,19 @@ final class CsvBuffer {
         bytes[length - 1] = '\n';
     }
 
-    void writeTo(ByteArrayOutputStream output) {
-        output.write(bytes, 0, length);
+    int getLength() {
+        return length;
     }
 
-    private void appendUnquoted(byte[] source, int start, int end) {
-        ensureCapacity(end - start + 1);
-        System.arraycopy(source, start, bytes, length, end - start);
-        length += end - start;
+    void drainTo(ByteArrayOutputStream output) {
+        output.write(bytes, 0, length);
+        length = 0;
+    }
+
+    private void appendUnquoted(byte[] field, int start) {
+        ensureCapacity(field.length + 1);
+        System.arraycopy(field, start, bytes, length, field.length - start);
+        length += field.length - start;
         bytes[length++] = ',';
     }
 

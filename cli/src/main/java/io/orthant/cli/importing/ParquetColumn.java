@@ -1,142 +1,62 @@
 package io.orthant.cli.importing;
 
-import dev.hardwood.Validity;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.LogicalType.DateType;
-import dev.hardwood.metadata.LogicalType.DecimalType;
-import dev.hardwood.metadata.LogicalType.Float16Type;
-import dev.hardwood.metadata.LogicalType.IntType;
-import dev.hardwood.metadata.LogicalType.TimeType;
-import dev.hardwood.metadata.LogicalType.TimestampType;
-import dev.hardwood.metadata.LogicalType.UuidType;
-import dev.hardwood.reader.BinaryValues;
-import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.SchemaNode;
 import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
-import java.time.temporal.JulianFields;
-import java.util.Arrays;
-import java.util.UUID;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One batch of a scalar Parquet column. Integers and text, the usual IDs and tags, are formatted without allocation. */
-final class ParquetColumn {
-    private final Validity validity;
-    private final @Nullable LogicalType type;
-
-    // One of these three holds the values.
-    private long @Nullable [] integers;
-    private @Nullable BinaryValues texts;
-    private IntFunction<String> formatter = _ -> "";
-
-    ParquetColumn(ColumnReader batch) {
-        validity = batch.getLeafValidity();
-        type = batch.getColumnSchema().logicalType();
-        switch (batch.getColumnSchema().type()) {
-            case INT32 -> {
-                int[] values = batch.getInts();
-                long mask = isUnsigned() ? 0xFFFF_FFFFL : -1;
-                long[] widened = new long[values.length];
-                Arrays.setAll(widened, row -> values[row] & mask);
-                setIntegers(widened);
-            }
-            case INT64 -> setIntegers(batch.getLongs());
-            case BOOLEAN -> {
-                boolean[] values = batch.getBooleans();
-                formatter = row -> Boolean.toString(values[row]);
-            }
-            case FLOAT -> setFloats(batch.getFloats());
-            case DOUBLE -> {
-                double[] values = batch.getDoubles();
-                formatter = row -> formatFloatingPoint(values[row], 0x1p53);
-            }
-            case INT96 -> {
-                BinaryValues values = batch.getBinaryValues();
-                formatter = row -> formatLegacyTimestamp(ByteBuffer.wrap(values.getBinary(row)));
-            }
-            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> setBinaries(batch);
-        }
+/** Formats the values of a scalar Parquet column. Integers and text, the usual IDs and tags, skip boxing and decoding. */
+record ParquetColumn(int index, Kind kind, boolean isUnsigned) {
+    enum Kind {
+        INT32,
+        INT64,
+        TEXT,
+        OTHER
     }
 
-    void appendValue(int row, CsvBuffer csv) {
-        if (validity.isNull(row)) {
+    static ParquetColumn of(int index, SchemaNode.PrimitiveNode field) {
+        LogicalType type = field.logicalType();
+        boolean isInteger = type == null || type instanceof LogicalType.IntType;
+        boolean isText = type == null || type instanceof LogicalType.StringType;
+        Kind kind = Kind.OTHER;
+        if (isInteger && field.type() == PhysicalType.INT32) {
+            kind = Kind.INT32;
+        } else if (isInteger && field.type() == PhysicalType.INT64) {
+            kind = Kind.INT64;
+        } else if (isText && field.type() == PhysicalType.BYTE_ARRAY) {
+            kind = Kind.TEXT;
+        }
+        return new ParquetColumn(index, kind, type instanceof LogicalType.IntType integer && !integer.isSigned());
+    }
+
+    void appendValue(RowReader row, CsvBuffer csv) {
+        if (row.isNull(index)) {
             csv.appendEmpty();
-        } else if (integers != null) {
-            csv.appendInteger(integers[row], isUnsigned());
-        } else if (texts != null) {
-            csv.appendText(texts.buffer(row), texts.start(row), texts.end(row));
-        } else {
-            csv.appendFormatted(formatter.apply(row));
-        }
-    }
-
-    private boolean isUnsigned() {
-        return type instanceof IntType integer && !integer.isSigned();
-    }
-
-    private void setIntegers(long[] values) {
-        if (type instanceof DecimalType decimal) {
-            formatter = row -> BigDecimal.valueOf(values[row], decimal.scale()).toPlainString();
-        } else if (type instanceof DateType) {
-            formatter = row -> LocalDate.ofEpochDay(values[row]).toString();
-        } else if (type instanceof TimeType time) {
-            formatter = row -> LocalTime.MIDNIGHT
-                    .plus(values[row], toChronoUnit(time.unit()))
-                    .toString();
-        } else if (type instanceof TimestampType timestamp) {
-            formatter = row -> {
-                Instant instant = Instant.EPOCH.plus(values[row], toChronoUnit(timestamp.unit()));
-                return (timestamp.isAdjustedToUTC() ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC))
-                        .toString();
-            };
-        } else {
-            integers = values;
-        }
-    }
-
-    private void setFloats(float[] values) {
-
-        formatter = row -> formatFloatingPoint(values[row], 0x1p24);
-    }
-
-    private void setBinaries(ColumnReader batch) {
-        if (type instanceof Float16Type) {
-            setFloats(batch.getFloats());
             return;
         }
-        BinaryValues values = batch.getBinaryValues();
-        if (type instanceof DecimalType decimal) {
-            formatter = row -> new BigDecimal(new BigInteger(values.getBinary(row)), decimal.scale()).toPlainString();
-        } else if (type instanceof UuidType) {
-            formatter = row -> {
-                ByteBuffer bytes = ByteBuffer.wrap(values.getBinary(row));
-                return new UUID(bytes.getLong(), bytes.getLong()).toString();
-            };
-        } else {
-            texts = values;
+        switch (kind) {
+            case INT32 ->
+                csv.appendInteger(isUnsigned ? Integer.toUnsignedLong(row.getInt(index)) : row.getInt(index), false);
+            case INT64 -> csv.appendInteger(row.getLong(index), isUnsigned);
+            case TEXT -> csv.appendText(row.getBinary(index));
+            case OTHER -> csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
         }
     }
 
-    private static ChronoUnit toChronoUnit(LogicalType.TimeUnit unit) {
-        return ChronoUnit.valueOf(unit.name());
-    }
-
-    /** Spark's INT96 holds the nanoseconds of the day, and the Julian day. */
-    private static String formatLegacyTimestamp(ByteBuffer bytes) {
-        long nanosOfDay = bytes.order(ByteOrder.LITTLE_ENDIAN).getLong();
-        LocalDate day = LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, bytes.getInt());
-        return day.atStartOfDay()
-                .plusNanos(nanosOfDay)
-                .toInstant(ZoneOffset.UTC)
-                .toString();
+    private static String formatValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> "";
+            case Double number -> formatFloatingPoint(number, 0x1p53);
+            case Float number -> formatFloatingPoint(number, 0x1p24);
+            // In CSV too, 25.0 is 25, and 25.00 stays.
+            case BigDecimal number -> (number.scale() == 1 ? number.stripTrailingZeros() : number).toPlainString();
+            case byte[] bytes -> new String(bytes, UTF_8);
+            default -> value.toString();
+        };
     }
 
     /**

@@ -3,8 +3,8 @@ package io.orthant.cli.importing;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import io.orthant.bitmap.expression.TagNames;
@@ -14,35 +14,26 @@ import io.orthant.server.ingest.InvalidImportException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file as CSV, so that both formats have the same rules for columns, IDs and tags. */
 final class ParquetInputStream extends GeneratedInputStream {
-    /** Smaller batches cost more in Hardwood's hand-offs between threads. */
-    private static final int BATCH_ROWS = 16_384;
+    private static final int PIECE_BYTES = 60 << 10;
 
-    /** Formatted in parallel. Together they fill the blocks that a node parses at a time. */
-    private static final int MAX_PENDING_BATCH_COUNT = 12;
-
-    /** The daemon threads that decode the pages of all files. Four outpace a cluster. */
+    /** The daemon threads that decode the pages of all files. Four outpace the threads that format rows. */
     private static final HardwoodContext DECODERS = HardwoodContext.create(4);
 
-    private final Deque<CompletableFuture<CsvBuffer>> pendingBatches = new ArrayDeque<>();
+    private final CsvBuffer csv = new CsvBuffer();
 
     private final ParquetFileReader file;
-    private final ColumnReaders batches;
-
+    private final RowReader rows;
+    private final ParquetColumn[] readColumns;
     private final LongConsumer progress;
     private final double bytesPerRow;
-    private final int maxPendingBatchCount;
-    private boolean hasMoreBatches = true;
 
     /**
      * @param slice null reads all rows
@@ -52,8 +43,6 @@ final class ParquetInputStream extends GeneratedInputStream {
             throws IOException {
 
         this.progress = progress;
-        // Slices already run in parallel.
-        maxPendingBatchCount = slice == null ? MAX_PENDING_BATCH_COUNT : 2;
         file = openFile(path);
         List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
         // A node would take a header without the ID column for the first of a list of string IDs.
@@ -67,20 +56,20 @@ final class ParquetInputStream extends GeneratedInputStream {
         try {
             List<SchemaNode> readFields =
                     fields.stream().filter(field -> isRead(field, columns)).toList();
-            CsvBuffer header = new CsvBuffer();
             // The header also names the other columns, so that the response reports them as ignored.
             Stream.concat(readFields.stream(), fields.stream())
                     .distinct()
-                    .forEach(field -> header.appendColumnName(field.name()));
-            header.endRow();
-            header.writeTo(output);
-
+                    .forEach(field -> csv.appendColumnName(field.name()));
+            csv.endRow();
+            readColumns = new ParquetColumn[readFields.size()];
+            Arrays.setAll(
+                    readColumns, index -> ParquetColumn.of(index, (SchemaNode.PrimitiveNode) readFields.get(index)));
             bytesPerRow = (double) Files.size(path)
                     / Math.max(1, file.getFileMetaData().numRows());
-            ParquetFileReader.ColumnReadersBuilder builder = file.buildColumnReaders(ColumnProjection.columns(
-                            readFields.stream().map(SchemaNode::name).toArray(String[]::new)))
-                    .batchSize(BATCH_ROWS);
-            batches = (slice == null ? builder : builder.skip(slice.startRow()).head(slice.endRow() - slice.startRow()))
+            ParquetFileReader.RowReaderBuilder builder = file.buildRowReader()
+                    .projection(ColumnProjection.columns(
+                            readFields.stream().map(SchemaNode::name).toArray(String[]::new)));
+            rows = (slice == null ? builder : builder.skip(slice.startRow()).head(slice.endRow() - slice.startRow()))
                     .build();
         } catch (IOException | RuntimeException e) {
             file.close();
@@ -99,43 +88,27 @@ final class ParquetInputStream extends GeneratedInputStream {
 
     @Override
     boolean writeNext() throws IOException {
+        int rowCount = 0;
         try {
-            while (hasMoreBatches && pendingBatches.size() < maxPendingBatchCount) {
-                hasMoreBatches = batches.nextBatch();
-                if (hasMoreBatches) {
-                    startFormatting(batches.getRecordCount());
+            for (; csv.getLength() < PIECE_BYTES && rows.hasNext(); rowCount++) {
+                rows.next();
+                for (ParquetColumn column : readColumns) {
+                    column.appendValue(rows, csv);
                 }
+                csv.endRow();
             }
-            if (!pendingBatches.isEmpty()) {
-                pendingBatches.remove().join().writeTo(output);
-            }
-            return hasMoreBatches || !pendingBatches.isEmpty();
         } catch (IOException | RuntimeException e) {
             throw createReadError(e);
         }
-    }
-
-    private void startFormatting(int rowCount) {
-        ParquetColumn[] columns = new ParquetColumn[batches.getColumnCount()];
-        Arrays.setAll(columns, index -> new ParquetColumn(batches.getColumnReader(index)));
-        pendingBatches.add(CompletableFuture.supplyAsync(() -> formatRows(columns, rowCount)));
+        boolean hasMore = csv.getLength() >= PIECE_BYTES;
+        csv.drainTo(output);
         progress.accept(Math.round(rowCount * bytesPerRow));
-    }
-
-    private static CsvBuffer formatRows(ParquetColumn[] columns, int rowCount) {
-        CsvBuffer csv = new CsvBuffer();
-        for (int row = 0; row < rowCount; row++) {
-            for (ParquetColumn column : columns) {
-                column.appendValue(row, csv);
-            }
-            csv.endRow();
-        }
-        return csv;
+        return hasMore;
     }
 
     @Override
     public void close() throws IOException {
-        batches.close();
+        rows.close();
         file.close();
     }
 

@@ -237,18 +237,17 @@ public final class TableImportReader {
     }
 
     /** Returns whether a field of a comma-separated row needs quotes, also in order not to stand for a missing value or an integer. */
-    public static boolean needsQuotes(byte[] utf8, int start, int end) {
-        for (int index = start; index < end; index++) {
-            byte character = utf8[index];
+    public static boolean needsQuotes(byte[] utf8) {
+        for (byte character : utf8) {
             if (character == ',' || character == '"' || character == '\n' || character == '\r') {
                 return true;
             }
         }
         // One character spares most values the decoding.
-        if (end - start < 2 || (utf8[end - 2] != '.' && !TableBlockParser.canStartNullMarker((char) utf8[start]))) {
+        if (utf8.length < 2 || (utf8[utf8.length - 2] != '.' && !TableBlockParser.canStartNullMarker((char) utf8[0]))) {
             return false;
         }
-        String value = new String(utf8, start, end - start, UTF_8);
+        String value = new String(utf8, UTF_8);
         return TableBlockParser.isNullMarker(value) || TableBlockParser.isExactDecimal(value);
     }
 
