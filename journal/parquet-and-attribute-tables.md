@@ -51,6 +51,23 @@ The same setup as above, load average 24. Repeated loads are faster than above b
 | 10 million users, 3 columns | 2.02, 1.93, 1.82 | 1.71, 1.61, 1.57 |
 | 3 million users with string IDs, 3 columns | 3.63, 3.68, 3.38 | 3.88, 3.67, 3.63 |
 
+Parquet stays slower where it is one request: up to 2 million rows, and with `--replace`. A cold JVM must load Hardwood and compile its decoders, while CSV
+is only copied. Commit 2d04156 tried the column reader, which allocates nothing per value, and formatted its batches in parallel. It cut the uploading
+thread's CPU for 20 million pairs from 1.6 to 0.8 s, but not the time. It needs our own conversion of logical types and an experimental API, so I removed it.
+With batches of 4,096 rows it was slower still. Seconds for 100 million pairs, at load averages of 25 to 43:
+
+| Reader | One request | Eight slices |
+|---|---|---|
+| CSV | 8.5, 6.6, 8.5 | |
+| Rows (chosen) | 9.4, 9.8, 10.9 | 6.7, 6.5, 7.2 |
+| Columns | 9.2, 10.1, 9.1 | 8.0, 7.3, 8.2 |
+
+## Findings from other writers' files
+
+Fifty tables from PyArrow, pandas and DuckDB covered the codecs, encodings and types. From the code, I then found one silent error: with `--tag` on a cluster of
+string IDs, a header without `user_id` counts as the first ID of a list. A Parquet file must now have the ID column. A decimal `25.0` gave
+`age:25.0`, where CSV gives `age:25`.
+
 ## A wrong guess
 
 Values were first taken exactly as written. pandas writes an integer column with missing values as `34.0`, and `ANY(age:25 TO age:34)`
