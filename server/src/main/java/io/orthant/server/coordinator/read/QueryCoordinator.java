@@ -115,10 +115,7 @@ public final class QueryCoordinator {
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
                 case Request.Frame frame -> frameService.handleFrame(frame, call);
-                case Request.Delegate delegate -> {
-                    frameService.recordDelegation();
-                    services.dispatcher().handleDelegate(delegate, call);
-                }
+                case Request.Delegate delegate -> services.dispatcher().handleDelegate(delegate, call);
                 case Request.SelectIds select -> selectService.handleRequest(select, call);
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
             }

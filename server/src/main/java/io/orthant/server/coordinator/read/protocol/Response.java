@@ -12,10 +12,8 @@ public sealed interface Response {
      *
      * @param attestations taken when the frame arrived, by ascending range ID
      * @param routes the replicas whose generation or leadership is not what their target presumed
-     * @param busyPermille the recent utilization of the node's interactive workers
      */
-    record FrameResult(
-            List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes, int busyPermille)
+    record FrameResult(List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes)
             implements Response {}
 
     /** {@code width} is the number of delegates that the current request rate calls for. */

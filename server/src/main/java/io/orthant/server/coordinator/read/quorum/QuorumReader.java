@@ -9,18 +9,25 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Runs batches directly against the replicas. Only the event loop may call it. */
 public final class QuorumReader {
+    /** Every count of a cell waits for its aggregator's event loop, so the workers of that node get a range only for this gain. */
+    private static final long OWN_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+    /** A suspected node is avoided but not excluded. After the loss of a zone it may be the only alternative to a much slower one. */
+    private static final long SUSPECT_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     final EventLoop loop;
     final ClusterView view;
     final Ticker ticker;
     final FailureDetector detector;
     final HedgePolicy hedgePolicy;
     final Counter retryCounter;
-    final EvaluatorBalancer balancer;
-    final NodeBacklogs backlogs;
+    final Counter followerCounter;
+    final NodeScores scores;
 
     /**
      * By range ID, the node whose evaluation was last accepted after a retry. While a leader is paused, only the follower
@@ -28,47 +35,43 @@ public final class QuorumReader {
      */
     final Map<Long, String> fallbackEvaluators = new HashMap<>();
 
+    private final String ownNodeId;
     private final BooleanSupplier isDirect;
-    private long capacityCheckNanos = -1;
-    private boolean hadSpareCapacity;
 
     /** @param isDirect whether every node coordinates its own queries */
     public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, BooleanSupplier isDirect) {
         this.isDirect = isDirect;
         this.view = view;
-        hedgePolicy = new HedgePolicy(
-                rpc, new ReplicaHedgeRule(rpc.getDetector(), this::hasSpareCapacity), environment.metrics());
+        hedgePolicy = new HedgePolicy(rpc, new ReplicaHedgeRule(rpc.getDetector()), environment.metrics());
         loop = environment.loop();
-        balancer = new EvaluatorBalancer(environment, rpc);
-        backlogs = new NodeBacklogs(environment.nodeId(), balancer, rpc.getDetector());
+        ownNodeId = environment.nodeId();
+        scores = new NodeScores(loop, this::getPenaltyNanos);
+        followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
         retryCounter = environment.metrics().counter("orthant.read.range.retries");
     }
 
     /**
-     * Returns whether this node's own requests show the backlog of the nodes that it asks. As one of many coordinators it
-     * would divert on noise, and fill the followers' caches for nothing (journal/evaluator-choice.md).
+     * Returns whether this node's own requests show the backlog of the nodes that it asks. One of many coordinators sees a fraction of it.
      */
-    boolean seesBacklogs() {
+    private boolean seesBacklogs() {
         return !isDirect.getAsBoolean();
     }
 
+    private long getPenaltyNanos(String nodeId) {
+        if (detector.isSuspected(nodeId)) {
+            return detector.isProbeOverdue(nodeId, SUSPECT_PENALTY_NANOS) ? Long.MAX_VALUE / 2 : SUSPECT_PENALTY_NANOS;
+        }
+        return seesBacklogs() && nodeId.equals(ownNodeId) ? OWN_PENALTY_NANOS : 0;
+    }
+
     boolean hasLongBacklog(String nodeId) {
-        return seesBacklogs() && backlogs.hasLongBacklog(nodeId, loop.getNanoTime());
+        return seesBacklogs() && scores.hasLongBacklog(nodeId);
     }
 
     boolean hasComparableBacklog(String nodeId, String lateNodeId) {
-        return seesBacklogs() && backlogs.hasComparableBacklog(nodeId, lateNodeId, loop.getNanoTime());
-    }
-
-    /** Computed once per tick, since in an overload hundreds of late requests ask on each. */
-    private boolean hasSpareCapacity() {
-        if (capacityCheckNanos != ticker.getObservedNanos()) {
-            capacityCheckNanos = ticker.getObservedNanos();
-            hadSpareCapacity = seesBacklogs() && backlogs.hasSpareCapacity(loop.getNanoTime());
-        }
-        return hadSpareCapacity;
+        return seesBacklogs() && scores.hasComparableBacklog(nodeId, lateNodeId);
     }
 
     /** Starts a round for {@code batch}, and returns the number of messages that this took. */

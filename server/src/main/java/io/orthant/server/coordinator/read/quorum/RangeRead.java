@@ -117,16 +117,14 @@ final class RangeRead {
      * @param hasCandidate whether an evaluation awaits attestations; once a majority has attested, it has failed
      */
     @Nullable
-    String chooseEvaluator(boolean hasCandidate, long toleratedSilenceNanos, long now) {
+    String chooseEvaluator(boolean hasCandidate, long toleratedSilenceNanos) {
         if (hasAwaited(evaluatorAttempts) || (hasCandidate && !hasMajorityAttested())) {
             return null;
         }
-        String usual = isRetry() ? null : reader.balancer.chooseEvaluator(route, now);
-        if (usual != null && !shouldAvoid(usual, toleratedSilenceNanos)) {
-            return usual;
-        }
         String leader = route.leaderNodeId();
-        if (leader != null && !reader.detector.isSuspected(leader) && getAttemptCount(leader) == 0) {
+        if (leader != null
+                && getAttemptCount(leader) == 0
+                && !shouldAvoid(leader, isRetry() ? 0 : toleratedSilenceNanos)) {
             return leader;
         }
         List<Member> voters = getConfiguration().getVoters();

@@ -3,7 +3,6 @@ package io.orthant.server.coordinator.read.quorum;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orthant.server.coordinator.read.rpc.FailureDetector;
-import java.util.function.BooleanSupplier;
 
 /**
  * Hedges a frame to a replica's node. A node is late relative to the others in the same round, so a burst or an expensive
@@ -23,11 +22,8 @@ final class ReplicaHedgeRule implements HedgeRule {
 
     private final FailureDetector detector;
 
-    private final BooleanSupplier hasSpareCapacity;
+    ReplicaHedgeRule(FailureDetector detector) {
 
-    /** @param hasSpareCapacity whether most nodes are known to have no backlog */
-    ReplicaHedgeRule(FailureDetector detector, BooleanSupplier hasSpareCapacity) {
-        this.hasSpareCapacity = hasSpareCapacity;
         this.detector = detector;
     }
 
@@ -61,9 +57,7 @@ final class ReplicaHedgeRule implements HedgeRule {
         boolean isOverdue =
                 timing.ageNanos() > 2 * (timing.hasMedian() ? timing.expectedNanos() : timing.typicalNanos());
         if ((isSuspected && isOverdue) || timing.isStraggler(batch)) {
-            return attempt.isExpensive() && !(batch.getMode() == Query.Mode.SHARED && hasSpareCapacity.getAsBoolean())
-                    ? Decision.HEDGE_WITH_TOKEN
-                    : Decision.HEDGE;
+            return attempt.isExpensive() ? Decision.HEDGE_WITH_TOKEN : Decision.HEDGE;
         }
         return Decision.WAIT;
     }

@@ -39,23 +39,31 @@ final class Round {
     /** Rounds that miss the latency target are logged at debug level, with the times of their requests. */
     private static final long SLOW_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The size of a bulk job or of a whole burst is unknown. As this many counts, it spreads over all voters. */
+    private static final int LARGE_JOB_COUNT = 1_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Round.class);
 
     private static final class FrameDraft {
+        final String nodeId;
         final List<Request.Target> targets = new ArrayList<>();
         final List<RangeRead> reads = new ArrayList<>();
-        boolean hasEvaluator;
+        int evaluationCount;
+        NodeScores.@Nullable Work work;
+
+        FrameDraft(String nodeId) {
+            this.nodeId = nodeId;
+        }
     }
 
-    private record Assignment(
-            RangeRead read, IdInterval piece, @Nullable String evaluatorNodeId) {}
+    private record Piece(RangeRead read, IdInterval interval) {}
 
     private final QuorumReader reader;
     private final Batch batch;
     private final Runnable stallListener;
     private final Tiling tiling;
     private final HedgePolicy.Attempts attempts;
-    private final NodeBacklogs.Reservation reservation;
+    private final List<NodeScores.Work> works = new ArrayList<>();
     private final Evidence evidence = new Evidence();
     private final Map<Long, RangeRead> readsByRangeId = new HashMap<>();
 
@@ -73,7 +81,7 @@ final class Round {
         this.stallListener = stallListener;
         this.batch = batch;
         startNanos = reader.loop.getNanoTime();
-        reservation = reader.backlogs.createReservation(batch.getJobs().size(), startNanos);
+
         tiling = new Tiling(batch.getScope());
         attempts = reader.hedgePolicy.createAttempts(batch);
     }
@@ -113,13 +121,11 @@ final class Round {
     }
 
     private void planFrames() {
-        List<Assignment> assignments = new ArrayList<>();
+        List<Piece> pieces = new ArrayList<>();
         List<IdInterval> unavailable = new ArrayList<>();
         int pieceCount = 0;
         boolean isStalled = false;
-        long now = reader.loop.getNanoTime();
-        long toleratedSilenceNanos =
-                ReplicaHedgeRule.getToleratedSilenceNanos(batch, reader.hedgePolicy.getTypicalNanos());
+
         for (IdInterval gap : tiling.getGaps()) {
             for (Route route : reader.view.getRoutes(gap)) {
                 pieceCount++;
@@ -132,8 +138,7 @@ final class Round {
                     unavailable.add(piece);
                 }
                 if (!read.isBackingOff()) {
-                    String evaluator = read.chooseEvaluator(!getCandidates(read).isEmpty(), toleratedSilenceNanos, now);
-                    assignments.add(new Assignment(read, piece, evaluator));
+                    pieces.add(new Piece(read, piece));
                 }
             }
         }
@@ -144,59 +149,54 @@ final class Round {
         if (isStalled) {
             stallListener.run();
         }
-        if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
-            if (lastPassNanos < 0) {
-                reserveRanges(assignments, startNanos);
-                divertFromBusyNodes(assignments);
-            } else {
-                reserveRanges(assignments, now);
-            }
-        }
+        @Nullable String[] evaluators = chooseEvaluators(pieces);
         // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.
         Map<String, FrameDraft> drafts = new LinkedHashMap<>();
-        for (Assignment assignment : assignments) {
-            if (assignment.evaluatorNodeId() != null) {
-                drafts.computeIfAbsent(assignment.evaluatorNodeId(), _ -> new FrameDraft());
+        for (String evaluator : evaluators) {
+            if (evaluator != null) {
+                drafts.computeIfAbsent(evaluator, FrameDraft::new);
             }
         }
-        for (Assignment assignment : assignments) {
-            addTargets(assignment, drafts);
+        for (int index = 0; index < evaluators.length; index++) {
+            addTargets(pieces.get(index), evaluators[index], drafts);
         }
-        drafts.forEach(this::sendFrame);
+        drafts.values().forEach(this::sendFrame);
     }
 
-    private void divertFromBusyNodes(List<Assignment> assignments) {
-        assignments.replaceAll(usual -> usual.evaluatorNodeId() == null
-                ? usual
-                : new Assignment(
-                        usual.read(),
-                        usual.piece(),
-                        reservation.divertRange(usual.read().getRoute(), usual.evaluatorNodeId())));
-    }
-
-    private void reserveRanges(List<Assignment> assignments, long now) {
-        for (Assignment assignment : assignments) {
-            if (assignment.evaluatorNodeId() != null) {
-                reservation.addRange(assignment.read().getRoute(), assignment.evaluatorNodeId(), now);
-            }
+    private @Nullable String[] chooseEvaluators(List<Piece> pieces) {
+        long toleratedSilenceNanos =
+                ReplicaHedgeRule.getToleratedSilenceNanos(batch, reader.hedgePolicy.getTypicalNanos());
+        @Nullable String[] evaluators = new String[pieces.size()];
+        List<Route> routes = new ArrayList<>(pieces.size());
+        for (Piece piece : pieces) {
+            evaluators[routes.size()] =
+                    piece.read().chooseEvaluator(!getCandidates(piece.read()).isEmpty(), toleratedSilenceNanos);
+            routes.add(piece.read().getRoute());
         }
+        if (lastPassNanos < 0) {
+            boolean isLarge = batch.getMode() == Query.Mode.BULK || batch.isInBurst();
+            reader.scores.spreadRanges(
+                    routes,
+                    evaluators,
+                    isLarge ? LARGE_JOB_COUNT : batch.getJobs().size());
+        }
+        return evaluators;
     }
 
-    private void addTargets(Assignment assignment, Map<String, FrameDraft> drafts) {
-        RangeRead read = assignment.read();
+    private void addTargets(Piece piece, @Nullable String evaluator, Map<String, FrameDraft> drafts) {
+        RangeRead read = piece.read();
         Route route = read.getRoute();
-        String evaluator = assignment.evaluatorNodeId();
         List<String> nodeIds = read.chooseAttesters(drafts.keySet(), getCandidates(read));
         if (evaluator != null && !nodeIds.contains(evaluator)) {
             nodeIds.add(evaluator);
         }
         for (String nodeId : nodeIds) {
-            FrameDraft draft = drafts.computeIfAbsent(nodeId, _ -> new FrameDraft());
+            FrameDraft draft = drafts.computeIfAbsent(nodeId, FrameDraft::new);
             boolean isEvaluator = nodeId.equals(evaluator);
-            draft.hasEvaluator |= isEvaluator;
+            draft.evaluationCount += isEvaluator ? 1 : 0;
             draft.reads.add(read);
             draft.targets.add(new Request.Target(
-                    assignment.piece(),
+                    piece.interval(),
                     route.descriptor().getGeneration(),
                     isEvaluator,
                     nodeId.equals(route.leaderNodeId()),
@@ -207,29 +207,38 @@ final class Round {
         }
     }
 
-    private void sendFrame(String nodeId, FrameDraft draft) {
+    private void sendFrame(FrameDraft draft) {
+        boolean hasEvaluator = draft.evaluationCount > 0;
+        if (hasEvaluator && batch.getMode() == Query.Mode.SHARED) {
+            draft.work = reader.scores.startWork(
+                    draft.nodeId, draft.evaluationCount, batch.getJobs().size());
+            works.add(draft.work);
+        }
         Request.Frame frame = new Request.Frame(
-                draft.hasEvaluator ? batch.getJobs() : List.of(),
+                hasEvaluator ? batch.getJobs() : List.of(),
                 batch.getScope().getBounds(),
                 batch.getMode().isBulk(),
                 draft.targets);
-        HedgePolicy.Attempt attempt = attempts.sendRequest(
-                nodeId, frame, draft.hasEvaluator, response -> handleResponse(nodeId, draft, response));
+        HedgePolicy.Attempt attempt =
+                attempts.sendRequest(draft.nodeId, frame, hasEvaluator, response -> handleResponse(draft, response));
         for (int index = 0; index < draft.reads.size(); index++) {
             draft.reads.get(index).addAttempt(attempt, draft.targets.get(index).isEvaluator());
         }
     }
 
-    private void handleResponse(String nodeId, FrameDraft draft, Response response) {
-        if (draft.hasEvaluator) {
-            reservation.releaseShare(nodeId);
+    private void handleResponse(FrameDraft draft, Response response) {
+        String nodeId = draft.nodeId;
+        if (draft.work != null) {
+            draft.work.close();
         }
         if (response instanceof Response.FrameResult result) {
-            if (batch.getMode() == Query.Mode.SHARED && reader.seesBacklogs()) {
-                reservation.recordCosts(nodeId, result.evaluations(), reader.loop.getNanoTime());
+            if (draft.work != null && !result.evaluations().isEmpty()) {
+                draft.work.recordCost(result.evaluations().stream()
+                        .mapToLong(Evaluation::costNanos)
+                        .sum());
             }
             evidence.addReply(nodeId, result.attestations());
-            reader.balancer.recordResult(nodeId, result);
+
             for (Route route : result.routes()) {
                 reader.view.learnRoute(route.descriptor(), route.leaderNodeId());
             }
@@ -238,6 +247,9 @@ final class Round {
             }
             for (Evaluation evaluation : result.evaluations()) {
                 Tile tile = new Tile(nodeId, evaluation);
+                if (evaluation.leaderTerm() == 0) {
+                    reader.followerCounter.increment();
+                }
                 if (!acceptIfFresh(tile)) {
                     addCandidate(tile);
                 }
@@ -312,7 +324,7 @@ final class Round {
 
     private void finish(JobResult.Status status, List<IdInterval> unavailable) {
         isFinished = true;
-        reservation.releaseAll();
+        works.forEach(NodeScores.Work::close);
         long elapsedNanos = reader.loop.getNanoTime() - startNanos;
         if (elapsedNanos > SLOW_ROUND_NANOS) {
             LOG.debug(

@@ -35,12 +35,6 @@ public final class FrameService {
      */
     private static final long FOLLOWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /**
-     * The CPU time of a delegate per request, in the event loop and the kernel, rounded up because every count waits for
-     * that loop. See journal/backlogs.md.
-     */
-    private static final long DELEGATION_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
     private record Assignment(LocalReplica replica, long minimumIndex) {}
 
     private final Environment environment;
@@ -61,17 +55,12 @@ public final class FrameService {
         load = new WorkerLoad(environment);
     }
 
-    /** Reports a delegated request as load, so that other replicas evaluate the ranges of a busy delegate. */
-    public void recordDelegation() {
-        load.addBusyTime(DELEGATION_COST_NANOS);
-    }
-
     public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {
         if (!replicas.isStarted() || activeJobCount + frame.jobs().size() > MAX_ACTIVE_JOB_COUNT) {
             call.respond(
                     replicas.isStarted()
                             ? new Response.Refusal()
-                            : new Response.FrameResult(List.of(), List.of(), List.of(), 1_000));
+                            : new Response.FrameResult(List.of(), List.of(), List.of()));
             return;
         }
         List<Attestation> attestations = new ArrayList<>(frame.targets().size());
@@ -101,7 +90,7 @@ public final class FrameService {
             }
         }
         if (evaluators.isEmpty()) {
-            call.respond(new Response.FrameResult(attestations, List.of(), routes, load.getBusyPermille()));
+            call.respond(new Response.FrameResult(attestations, List.of(), routes));
             return;
         }
         activeJobCount += frame.jobs().size();
@@ -110,8 +99,9 @@ public final class FrameService {
                     activeJobCount -= frame.jobs().size();
                     // A finished task would keep its replica, and with it deleted files, reachable after a move.
                     latestTasks.values().removeIf(RangeTask::isTaken);
-                    call.respond(new Response.FrameResult(attestations, evaluations, routes, load.getBusyPermille()));
+                    call.respond(new Response.FrameResult(attestations, evaluations, routes));
                 });
+
         List<Runnable> delayedStarts = new ArrayList<>(0);
         for (int index = 0; index < evaluators.size(); index++) {
             FrameWork.Slot slot = new FrameWork.Slot(work, index);
@@ -165,10 +155,9 @@ public final class FrameService {
         IdInterval interval = view.descriptor().interval().intersect(frame.bounds());
         long pinId = frame.jobs().getFirst().pinId();
         long rangeId = view.descriptor().getRangeId();
-        boolean isRetry = frame.targets().getFirst().isRetry();
+
         // A shared task moves on to later versions, in which a repeated job could meet the next save.
         boolean isShareable = !frame.isBulk()
-                && !isRetry
                 && pinId == Job.NO_PIN
                 && frame.jobs().getFirst().committedIds().isEmpty();
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
@@ -183,7 +172,7 @@ public final class FrameService {
 
     /**
      * Cheap counts cost about the same, so those of a client run in order of arrival; a frame that several clients share is
-     * charged to the first. A retry does not queue behind them: it has waited once, and holds up the batches behind it.
+     * charged to the first. So do retries: if they went first, or took passes of their own, hedges would feed the backlog that caused them.
      */
     private Account selectAccount(Request.Frame frame) {
         Scheduler scheduler = environment.workers().getScheduler();
@@ -191,9 +180,7 @@ public final class FrameService {
         if (frame.isBulk()) {
             return scheduler.createAccount(Workers.Priority.BULK, clientId);
         }
-        return frame.targets().getFirst().isRetry()
-                ? scheduler.createAccount(Workers.Priority.INTERACTIVE, clientId)
-                : scheduler.getSharedAccount(Workers.Priority.INTERACTIVE, clientId);
+        return scheduler.getSharedAccount(Workers.Priority.INTERACTIVE, clientId);
     }
 
     private List<LocalReplica> findOverlapping(IdInterval interval) {

@@ -77,7 +77,7 @@ final class RangeTask extends EvaluationTask {
         boolean hasEnded = super.runSlice();
         long sliceNanos = load.getNanoTime() - sliceStartNanos;
         earlierSliceNanos += sliceNanos;
-        load.addBusyTime(sliceNanos);
+
         replica.recordEvaluation(sliceNanos);
         return hasEnded;
     }
