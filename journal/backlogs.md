@@ -1,5 +1,7 @@
 # Diverting ranges from a node with a backlog
 
+`NodeScores` has replaced the classes named here; see [evaluator-choice.md](evaluator-choice.md#one-score-per-node).
+
 ## Problem
 
 A count waits for the slowest node. On two cores, a garbage collection, a compaction or the JIT compiler takes half of a node for

@@ -1,5 +1,7 @@
 # Which replica evaluates
 
+The product uses [one score per node](#one-score-per-node). The sections before that one describe the balancer that it replaced.
+
 **Problem.** By design the leader evaluates, because rule L always holds there. On 27 VMs of 2 cores (54 million users,
 206 ranges, 70,000 updates/s) the cluster was saturated at 1,000 counts/s with less than half of its CPU in use. After a
 restart of all nodes, with automatic placement off, nodes led between 0 and 26 ranges, and their evaluation threads used
@@ -62,3 +64,60 @@ answers not checked. A count has 69 ranges.
 
 The balancer moves little. `NodeBacklogs` moved a third of the work, because each of nine coordinators sees a ninth of a node's
 queue. It now diverts only in clusters that use aggregators.
+
+## One score per node
+
+Once one member led all ranges of a replica group, a small cluster evaluated a burst on a third of its nodes: the balancer needs several periods of 300 ms.
+All figures here are from [the simulator](simulated-costs.md) (`testkit/simulate --load`), with one value per seed. On 12 nodes, replica groups raised the p99 of
+bursts from 70 and 66 ms to 170 and 138.
+
+On 48 nodes at 4,000 counts/s, I first removed one mechanism at a time:
+
+| | Count p50 | p99 |
+|---|---|---|
+| The balancer, and diversion by [backlog](backlogs.md) | 49, 52 | 82, 149 |
+| Without the balancer | 49, 52 | 82, 93 |
+| Without diversion | 199, 329 | 410, 559 |
+
+So `NodeScores` is diversion alone, in clusters of any size. It replaces `EvaluatorBalancer`, `NodeBacklogs`, `EvaluationCosts` and the load reports, in about 290 fewer lines.
+It has no cost per range. The reason against diversion in small clusters, a second tag cache per follower, ended with resident storage, unless tags are evicted.
+
+| Tried | Result |
+|---|---|
+| A score from a frame's whole time on its node, queue included | As good on 12 nodes. On 48, bursts had a p50 of 98, 89, 80 against 73, 77, 78 before: small frames overstate a node's cost |
+| A minimum gain of 6 ms, as before | Bursts on 12 nodes had a p99 of 118, 103, 111, and with 3 ms 99, 85, 88. Each entry node sees only its share of a burst, so a burst now spreads as a large batch |
+| Excluding a node that loses hedges in a row | An overload of 48 nodes refused 23,300 to 24,600 of 50,000 counts, against 20,700 to 21,600 |
+| Hedges without a token while three quarters of the nodes have no backlog, as before | The same 20,700 to 21,600, against 18,800 to 20,900 without. Only the late node's own group can take its work |
+| Half or none of the oldest frame's age; a predicted end per frame; charging a node for a failed evaluation | No clear gain |
+
+### Retries fed the backlog
+
+I expected the choice of evaluators to end a collapse of 12 nodes at 4,000 counts/s. It did not. The debug log of `Round` showed retries going ahead of a leader's queue,
+each with passes of its own, which made that leader's other frames late enough to be hedged too.
+
+| Retries, with `NodeScores` | 12 nodes at 4,000 counts/s, p99 | Overload of 48 nodes, thousands refused |
+|---|---|---|
+| Go first and share no pass, as before | 892, 572, 732 | 17.7, 19.3, 17.2 |
+| Go first, and share passes | 132, 69, 75 | 19.3, 20.9, 18.8 |
+| Go first, and share passes with each other | 160, 135, 145 | 17.1, 19.7, 17.1 |
+| **Are ordinary counts** | 71, 59, 63 | 17.1, 19.7, 16.4 |
+
+Sharing passes alone, with the old balancer and before the scheduler, took that p99 from 558, 548, 684 to 155, 88, 122, and left bursts unchanged. On real machines, retries at the back of the
+queue without sharing had cost up to 6% at saturation ([backlogs.md](backlogs.md)).
+
+### Result
+
+Count p99 in ms, for three seeds, before and after.
+
+| Scenario | 12 nodes, before | After | 48 nodes, before | After |
+|---|---|---|---|---|
+| 100 counts/s | 28, 27, 26 | 28, 24, 29 | 56, 59, 54 | 48, 58, 53 |
+| 1,000 counts/s | 55, 44, 50 | 37, 37, 37 | 60, 64, 61 | 62, 66, 62 |
+| 4,000 counts/s | 639, 471, 527 | 71, 59, 63 | 88, 93, 83 | 78, 88, 86 |
+| Bursts of 300 | 168, 140, 150 | 73, 73, 75 | 88, 90, 87 | 89, 92, 89 |
+| Slow nodes | 359, 481, 452 | 245, 148, 145 | 92, 91, 167 | 95, 138, 88 |
+| Pauses | 190, 256, 194 | 42, 41, 39 | 64, 73, 83 | 63, 98, 79 |
+| A lost zone | 74, 95, 89 | 41, 41, 40 | 110, 111, 91 | 94, 94, 89 |
+| Overload, thousands refused of 50,000 | 25.6, 22.8, 25.2 | 20.2, 16.7, 18.9 | 17.0, 19.5, 16.8 | 17.1, 19.7, 16.4 |
+
+One figure is worse: beside slow nodes on 12 nodes, the update p99 rose from 93, 53, 82 to 200, 100, 130. I chose among the variants with these same seeds.

@@ -1,7 +1,8 @@
 # One scatter-gather (designed, not built)
 
 **Status.** The product still has the coordinator of [fan-out.md](fan-out.md), [hedging.md](hedging.md) and
-[zone-loss.md](zone-loss.md). Its replacement has not run on real machines, where the old one had its collapses, so it was not merged.
+[zone-loss.md](zone-loss.md). Its replacement has not run on real machines, where the old one had its collapses, so it was not merged. Only
+[one score per node](evaluator-choice.md#one-score-per-node) and [stage timers](stage-timers.md) were.
 Message rates below are arithmetic, not measurements.
 
 ## Problem
@@ -78,3 +79,20 @@ The reason was the second round of `unknown_tags`, which inflated both rows. Wit
 |---|---|---|---|---|
 | Commit cdbc182 | 16.8 | 168, 1,878 | 3 | 22.0 |
 | The [ported draft](unmerged-drafts.md), with stage timers | 34.6 | 349, 2,168 | 6 | 17.3 |
+
+## Why there was no second draft
+
+- Rotation contradicts two tests that encode measured needs. `FanOutTrafficTest` allows a median of under six peers, and `ZoneLossTest` requires that substitutes have served before.
+  On 200 machines a prototype's rotation had not lowered the latency.
+- Without rotation, I estimated that one detector, one hedge rule and one choice of delegates would remove about 400 more of the coordinator's 10,700 lines. Each of those rules
+  answers a collapse on real machines, whose tail [the simulator](simulated-costs.md) does not reproduce.
+
+The entry node as root was tried in the simulator, on 48 nodes with two seeds, and without `BurstGate`:
+
+| Counts/s | Count p50 with roots | Without | Messages/s with roots | Without |
+|---|---|---|---|---|
+| 100 | 28, 28 | 24, 24 | 15,000 | 15,000 to 16,000 |
+| 1,000 | 35, 36 | 29, 29 | 26,000 | 42,000 |
+| 4,000 | 49, 52 | 79, 84 | 36,000 | 81,000 to 87,000 |
+
+That is 14% at a low rate. It was not kept: it needs a switch by rate, and connects every node to every aggregator, where a first packet can take seconds on 1,000 machines.
