@@ -41,15 +41,6 @@ public interface ClusterView {
     /** Returns the members, this node included, sorted by node ID. Immutable. Any thread may call it. */
     List<NodeInfo> getNodes();
 
-    /** Returns the members in rows of whole replica groups. */
-    default NodeRows getRows() {
-        return getRows(NodeRows.DEFAULT_MIN_SIZE);
-    }
-
-    default NodeRows getRows(int minRowSize) {
-        return new NodeRows(getNodes(), getRoutes(IdInterval.ALL), minRowSize);
-    }
-
     @Nullable
     NodeInfo findNode(String nodeId);
 

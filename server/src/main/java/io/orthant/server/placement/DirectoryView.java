@@ -17,9 +17,6 @@ final class DirectoryView implements ClusterView {
     private final DirectorySync sync;
     private final BooleanSupplier isNodeStarted;
     private volatile boolean isReady;
-    private NodeRows rows = new NodeRows(List.of(), List.of());
-    private long rowsVersion = -1;
-    private int rowsMinSize;
 
     DirectoryView(Directory directory, DirectorySync sync, BooleanSupplier isNodeStarted) {
         this.directory = directory;
@@ -71,19 +68,6 @@ final class DirectoryView implements ClusterView {
     @Override
     public List<NodeInfo> getNodes() {
         return directory.getNodes();
-    }
-
-    /** Returns the same instance until the rows change. */
-    @Override
-    public NodeRows getRows(int minRowSize) {
-        long version = directory.getSequence() + directory.getMembershipVersion();
-        if (version != rowsVersion || minRowSize != rowsMinSize) {
-            rowsMinSize = minRowSize;
-            rowsVersion = version;
-            NodeRows current = ClusterView.super.getRows(minRowSize);
-            rows = current.getRows().equals(rows.getRows()) ? rows : current;
-        }
-        return rows;
     }
 
     @Override

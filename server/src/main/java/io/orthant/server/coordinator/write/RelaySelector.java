@@ -1,11 +1,12 @@
 package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.placement.CellRole;
 import io.orthant.server.placement.ClusterView;
-import io.orthant.server.placement.NodeRows;
+import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.RoleEligibility;
 import io.orthant.server.placement.Route;
+import io.orthant.server.placement.policy.CellRole;
+import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,8 +27,8 @@ final class RelaySelector {
     private final PeerMonitor peers;
     private final RoleEligibility eligibility;
     private final int minimumNodeCount;
-
-    private NodeRows cells = new NodeRows(List.of(), List.of());
+    private List<NodeInfo> nodes = List.of();
+    private NodeCells cells;
     private List<List<String>> candidatesByCellIndex = List.of();
 
     RelaySelector(EventLoop loop, ClusterView view, PeerMonitor peers, int minimumNodeCount) {
@@ -35,6 +36,7 @@ final class RelaySelector {
         this.peers = peers;
         eligibility = new RoleEligibility(loop, view);
         this.minimumNodeCount = minimumNodeCount;
+        cells = createCells();
     }
 
     /** Returns whether a request for {@code interval} goes through relays. Precedes {@link #selectRelay}. */
@@ -42,11 +44,11 @@ final class RelaySelector {
         if (view.getNodes().size() < minimumNodeCount || !interval.equals(IdInterval.ALL)) {
             return false;
         }
-        NodeRows current = view.getRows(Math.min(NodeRows.DEFAULT_MIN_SIZE, minimumNodeCount));
-        if (current != cells) {
-            cells = current;
+        if (!nodes.equals(view.getNodes())) {
+            nodes = view.getNodes();
+            cells = createCells();
             // One node of each zone is tried before the entry node coordinates a part.
-            candidatesByCellIndex = IntStream.range(0, cells.getRows().size())
+            candidatesByCellIndex = IntStream.range(0, cells.getCells().size())
                     .mapToObj(index -> CellRole.RELAY.listCandidates(cells, index).stream()
                             .limit(CellRole.OWN_CANDIDATE_COUNT)
                             .toList())
@@ -59,7 +61,7 @@ final class RelaySelector {
     @Nullable
     String selectRelay(Route route) {
         boolean isSubstitute = false;
-        for (String candidate : candidatesByCellIndex.get(cells.getRowIndex(route.getPreferredNodeId()))) {
+        for (String candidate : candidatesByCellIndex.get(cells.getCellIndex(route.getPreferredNodeId()))) {
             if (eligibility.isEligible(candidate)) {
                 // A substitute that is late too points to load, which each further relay would increase.
                 if (!(isSubstitute ? peers.isLost(candidate) : peers.isSuspected(candidate))) {
@@ -70,5 +72,10 @@ final class RelaySelector {
             }
         }
         return null;
+    }
+
+    private NodeCells createCells() {
+        return new NodeCells(
+                nodes, NodeInfo::nodeId, NodeInfo::zone, Math.min(NodeCells.DEFAULT_MIN_SIZE, minimumNodeCount));
     }
 }

@@ -50,8 +50,9 @@ public final class ClusterModel {
     public ClusterModel(List<NodeFacts> nodeFacts, List<RangeFacts> rangeFacts, ReplicaGroups groups) {
         Map<String, NodeModel> nodesById = new HashMap<>();
         List<NodeModel> groupMembers = new ArrayList<>();
+        NodeCells cells = new NodeCells(nodeFacts, NodeFacts::nodeId, NodeFacts::zone, NodeCells.DEFAULT_MIN_SIZE);
         for (NodeFacts facts : nodeFacts) {
-            NodeModel node = new NodeModel(facts);
+            NodeModel node = new NodeModel(facts, cells.getCellIndex(facts.nodeId()));
             usedClusterSlots += facts.usedMoveSlots();
             if (node.isActive() || facts.condition() == Condition.DOWN) {
                 groupMembers.add(node);

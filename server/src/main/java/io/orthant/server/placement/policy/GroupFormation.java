@@ -110,7 +110,8 @@ final class GroupFormation {
         Map<NodeModel, Integer> sharedRangeCounts = new HashMap<>();
         Comparator<NodeModel> preference = Comparator.comparingInt(this::getGroupCount)
                 .thenComparingInt(node -> -vacanciesByZone.getOrDefault(node.getFailureDomain(), 0))
-                .thenComparingInt(node -> -sharedRangeCounts.getOrDefault(node, 0));
+                .thenComparingInt(node -> -sharedRangeCounts.getOrDefault(node, 0))
+                .thenComparing(node -> !node.sharesCellWithAny(group));
         for (int index = 0; index < groupSize; index++) {
             members.stream()
                     .filter(node -> canJoin(node, group))

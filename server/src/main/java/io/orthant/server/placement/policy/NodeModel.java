@@ -7,6 +7,7 @@ import java.util.List;
 /** A node with the load that it has once all assignments so far are carried out. */
 final class NodeModel {
     final NodeFacts facts;
+    final int cellIndex;
     final List<List<NodeModel>> groups = new ArrayList<>();
     final List<RangeModel> ranges = new ArrayList<>();
     double leaderCost;
@@ -15,7 +16,8 @@ final class NodeModel {
     double writeRate;
     int usedMoveSlots;
 
-    NodeModel(NodeFacts facts) {
+    NodeModel(NodeFacts facts, int cellIndex) {
+        this.cellIndex = cellIndex;
         this.facts = facts;
         this.usedMoveSlots = facts.usedMoveSlots();
     }
@@ -37,6 +39,10 @@ final class NodeModel {
             }
         }
         return peerCount;
+    }
+
+    boolean sharesCellWithAny(List<NodeModel> others) {
+        return others.stream().anyMatch(other -> other.cellIndex == cellIndex);
     }
 
     /** A node without a zone is a failure domain of its own. */

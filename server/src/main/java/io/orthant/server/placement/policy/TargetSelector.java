@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for one more replica of a range: another zone first, then low load and existing peers. */
+/** Chooses the node for one more replica of a range: another zone first, then its cell, low load and existing peers. */
 final class TargetSelector {
     /**
      * A node that shares a range or a group with a voter is preferred to one with this fraction of the mean load less. So the
@@ -13,9 +13,12 @@ final class TargetSelector {
      */
     private static final double PEER_BONUS = 0.2;
 
+    /** Likewise for a node in a voter's cell, since the cell's aggregator and relay exchange messages with every voter. */
+    private static final double CELL_BONUS = 0.3;
+
     private TargetSelector() {}
 
-    /** Returns null if no node qualifies, or if all nodes of the best zones are busy with other moves. */
+    /** Returns null if no node qualifies, or if the best nodes are busy with other moves. */
     static @Nullable NodeModel selectTarget(ClusterModel model, RangeModel range, List<NodeModel> otherVoters) {
         Set<NodeModel> peers = new HashSet<>();
         otherVoters.forEach(voter -> voter.ranges.forEach(shared -> peers.addAll(shared.voters)));
@@ -32,16 +35,18 @@ final class TargetSelector {
                 minZonePeers = zonePeers;
                 best = null;
             }
-            if (!model.hasMoveSlots(node, range)) {
-                continue;
-            }
-            double score = getLoad(model, node) - (peers.contains(node) ? PEER_BONUS : 0);
+
+            double score = getLoad(model, node)
+                    - (peers.contains(node) ? PEER_BONUS : 0)
+                    - (node.sharesCellWithAny(otherVoters) ? CELL_BONUS : 0);
+            // The range waits for a busy node rather than leave its cell.
+            score += model.hasMoveSlots(node, range) ? 0 : CELL_BONUS / 2;
             if (best == null || score < bestScore) {
                 best = node;
                 bestScore = score;
             }
         }
-        return best;
+        return best != null && model.hasMoveSlots(best, range) ? best : null;
     }
 
     /** Returns the node's replica load, in multiples of a normal node's bytes and writes. */

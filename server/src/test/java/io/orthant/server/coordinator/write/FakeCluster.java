@@ -8,7 +8,6 @@ import io.orthant.raft.Member;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
-import io.orthant.server.placement.NodeRows;
 import io.orthant.server.placement.NodeState;
 import io.orthant.server.placement.Route;
 import io.orthant.server.replica.LocalReplica;
@@ -206,8 +205,6 @@ final class FakeCluster {
                         _ -> true,
                         "getNodes",
                         _ -> nodes,
-                        "getRows",
-                        arguments -> new NodeRows(nodes, List.of(), (int) arguments[0]),
                         "findNode",
                         arguments -> nodes.get(Integer.parseInt(((String) arguments[0]).substring(1))),
                         "requestRefresh",

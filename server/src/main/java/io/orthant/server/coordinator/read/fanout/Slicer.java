@@ -4,10 +4,11 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.protocol.Scope;
-import io.orthant.server.placement.CellRole;
 import io.orthant.server.placement.ClusterView;
-import io.orthant.server.placement.NodeRows;
+import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.Route;
+import io.orthant.server.placement.policy.CellRole;
+import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -32,11 +33,15 @@ final class Slicer {
 
     private record Layout(IdInterval interval, List<Slice> slices, long expiryNanos) {}
 
+    /** Nodes that are down keep their roles, so that a failure moves only their own slices. */
+    private record Roles(List<NodeInfo> nodes, NodeCells cells, List<String> rootNodeIds) {}
+
     private final EventLoop loop;
     private final ClusterView view;
     private final FanOut fanOut;
     private final DelegateRole role;
     private @Nullable Layout cachedLayout;
+    private @Nullable Roles cachedRoles;
 
     Slicer(EventLoop loop, ClusterView view, FanOut fanOut, DelegateRole role) {
         this.loop = loop;
@@ -63,10 +68,9 @@ final class Slicer {
         if (2 * routes.size() <= fanOut.maxDirectNodeCount()) {
             return List.of();
         }
-        // Nodes that are down keep their roles, so that a failure moves only their own slices.
-        NodeRows cells = view.getRows(fanOut.minCellSize());
+        Roles roles = getRoles();
         if (role == DelegateRole.ROOT) {
-            return List.of(new Slice(Scope.of(interval), listRoots(cells)));
+            return List.of(new Slice(Scope.of(interval), roles.rootNodeIds()));
         }
         Map<Integer, List<IdInterval>> piecesByCellIndex = new TreeMap<>();
         for (Route route : routes) {
@@ -74,21 +78,32 @@ final class Slicer {
                     .map(Member::nodeId)
                     .toList();
             piecesByCellIndex
-                    .computeIfAbsent(cells.findHomeIndex(voterNodeIds), _ -> new ArrayList<>())
+                    .computeIfAbsent(roles.cells().findHomeIndex(voterNodeIds), _ -> new ArrayList<>())
                     .add(route.getInterval().intersect(interval));
         }
         List<Slice> slices = new ArrayList<>();
         CellRole cellRole = role == DelegateRole.AGGREGATOR ? CellRole.AGGREGATOR : CellRole.BULK_AGGREGATOR;
         piecesByCellIndex.forEach((cellIndex, pieces) ->
-                slices.add(new Slice(Scope.ofPieces(pieces), cellRole.listCandidates(cells, cellIndex))));
+                slices.add(new Slice(Scope.ofPieces(pieces), cellRole.listCandidates(roles.cells(), cellIndex))));
         return slices;
     }
 
+    private Roles getRoles() {
+        List<NodeInfo> nodes = view.getNodes();
+        Roles roles = cachedRoles;
+        if (roles == null || !roles.nodes().equals(nodes)) {
+            NodeCells cells = new NodeCells(nodes, NodeInfo::nodeId, NodeInfo::zone, fanOut.minCellSize());
+            roles = new Roles(nodes, cells, listRoots(cells));
+            cachedRoles = roles;
+        }
+        return roles;
+    }
+
     /** Consecutive roots are in different cells and zones. */
-    private static List<String> listRoots(NodeRows cells) {
+    private static List<String> listRoots(NodeCells cells) {
         Set<String> nodeIds = new LinkedHashSet<>();
         for (int rank = 0; rank < CellRole.OWN_CANDIDATE_COUNT; rank++) {
-            for (int cellIndex = 0; cellIndex < cells.getRows().size(); cellIndex++) {
+            for (int cellIndex = 0; cellIndex < cells.getCells().size(); cellIndex++) {
                 List<String> candidates = CellRole.ROOT.listCandidates(cells, cellIndex);
                 nodeIds.add(candidates.get(rank % candidates.size()));
             }

@@ -1,6 +1,5 @@
-package io.orthant.server.placement;
+package io.orthant.server.placement.policy;
 
-import io.orthant.server.placement.policy.ClusterModel;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,15 +15,15 @@ public enum CellRole {
     RELAY,
     ROOT;
 
-    /** The candidates that belong to no other role, in a cell of at least {@link NodeRows#DEFAULT_MIN_SIZE} nodes. */
+    /** The candidates that belong to no other role, in a cell of at least {@link NodeCells#DEFAULT_MIN_SIZE} nodes. */
     public static final int OWN_CANDIDATE_COUNT = ClusterModel.MAX_REPLICAS;
 
     /**
      * Returns all nodes of a cell in order of preference. The zone of the first rotates with the cell. It is the same for all
      * roles, so that no range has two replicas on these busy nodes.
      */
-    public List<String> listCandidates(NodeRows cells, int cellIndex) {
-        List<String> cell = cells.getRows().get(cellIndex);
+    public List<String> listCandidates(NodeCells cells, int cellIndex) {
+        List<String> cell = cells.getCells().get(cellIndex);
         Set<String> nodeIds = new LinkedHashSet<>();
         for (int rank = 0; nodeIds.size() < cell.size(); rank++) {
             int setIndex = ordinal() + rank / OWN_CANDIDATE_COUNT;
