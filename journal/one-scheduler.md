@@ -47,9 +47,29 @@ three, which were not measured apart. It needs no virtual time per class and no 
 - **Imports were charged for one replica**, and are now charged for three.
 - **The 510 ms were the client's.** It kept a hedged attempt's connection open for 500 ms after the call had failed.
 - **Deficit round robin gave a client with one task a third of the time instead of half**, because it earned no credit while that task ran.
-- **The overload scenario measured its own TLS handshakes, I believe.** With 8,000 counts/s offered through a second Java client, 1,848 and 2,086 counts of the first
+- **The overload scenario probably measured its own TLS handshakes too.** With 8,000 counts/s offered through a second Java client, 1,848 and 2,086 counts of the first
   failed, against 3,818 and 4,303 before. Both clients share four I/O threads, and the load generator took 3.3 cores. The second client now has its own threads,
   offers 4,400 counts/s, and no longer backs off after a 429.
+
+## After those changes
+
+Commit 930ab15, one run on a host that withheld the vCPUs for 146 s. **Its answers were not checked**, because the run reached its time limit first.
+
+| Scenario, in order | Count p99, ms | Remarks |
+|---|---|---|
+| The first 25 s after the load; later | 1,092; 45 | |
+| Bursts of 300 | 529 | |
+| 300 first exports | 661 | Median time 24 s |
+| An import | 189 | 34 s |
+| Overload | 4,465 | No count of the first client failed. The load generator took 5.7 cores |
+| A backup | 347 counts failed | 114 s. The update p50 was 1.7 s |
+| Cold start | 1,062 | Ready after 25 s: 8 s of warm-up, then 9 s to load the replicas |
+| Expensive queries, 20 s after that start | 432 | 422 without them. No other query failed |
+
+**The backup is the worst remaining case, and the budget does not reach its cost.** On six nodes with 2^24 users, the backup threads took 1.1 to 1.6 cores, but the
+`write` threads rose from 0.8 to 3.9 cores for the first seconds. The probable cause is that updates copy the blocks of the pinned versions.
+
+A rolling restart had a p99 of 1,659 ms on the first design, with no failure. A restarting node's warm-up competes for the same saturated machine.
 
 ## Overload in the simulator
 

@@ -35,7 +35,10 @@ public final class AdminClient {
     public void initialize(int nodeCount, IdType idType) {
         run("init", json -> {
             json.writeNumberField("node_count", nodeCount);
-            json.writeStringField("id_type", idType.getWireName());
+            // Nodes of 0.1.0 refuse the field.
+            if (idType != IdType.INTEGER) {
+                json.writeStringField("id_type", idType.getWireName());
+            }
         });
     }
 
