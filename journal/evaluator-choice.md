@@ -85,7 +85,8 @@ It has no cost per range. The reason against diversion in small clusters, a seco
 | Tried | Result |
 |---|---|
 | A score from a frame's whole time on its node, queue included | As good on 12 nodes. On 48, bursts had a p50 of 98, 89, 80 against 73, 77, 78 before: small frames overstate a node's cost |
-| A minimum gain of 6 ms, as before | Bursts on 12 nodes had a p99 of 118, 103, 111, and with 3 ms 99, 85, 88. Each entry node sees only its share of a burst, so a burst now spreads as a large batch |
+| A burst assigned batch by batch | A p99 of 118, 103, 111 on 12 nodes. Each entry node sees only its share, so a burst now spreads as a large batch |
+| A minimum gain of 3 ms instead of 6, as in the other trials here | The same on 12 and 48 nodes. On 200 nodes at 1,000 counts/s the p99 was 79, 73, 74 |
 | Excluding a node that loses hedges in a row | An overload of 48 nodes refused 23,300 to 24,600 of 50,000 counts, against 20,700 to 21,600 |
 | Hedges without a token while three quarters of the nodes have no backlog, as before | The same 20,700 to 21,600, against 18,800 to 20,900 without. Only the late node's own group can take its work |
 | Half or none of the oldest frame's age; a predicted end per frame; charging a node for a failed evaluation | No clear gain |
@@ -111,13 +112,14 @@ Count p99 in ms, for three seeds, before and after.
 
 | Scenario | 12 nodes, before | After | 48 nodes, before | After |
 |---|---|---|---|---|
-| 100 counts/s | 28, 27, 26 | 28, 24, 29 | 56, 59, 54 | 48, 58, 53 |
-| 1,000 counts/s | 55, 44, 50 | 37, 37, 37 | 60, 64, 61 | 62, 66, 62 |
-| 4,000 counts/s | 639, 471, 527 | 71, 59, 63 | 88, 93, 83 | 78, 88, 86 |
-| Bursts of 300 | 168, 140, 150 | 73, 73, 75 | 88, 90, 87 | 89, 92, 89 |
-| Slow nodes | 359, 481, 452 | 245, 148, 145 | 92, 91, 167 | 95, 138, 88 |
-| Pauses | 190, 256, 194 | 42, 41, 39 | 64, 73, 83 | 63, 98, 79 |
-| A lost zone | 74, 95, 89 | 41, 41, 40 | 110, 111, 91 | 94, 94, 89 |
-| Overload, thousands refused of 50,000 | 25.6, 22.8, 25.2 | 20.2, 16.7, 18.9 | 17.0, 19.5, 16.8 | 17.1, 19.7, 16.4 |
+| 100 counts/s | 28, 27, 26 | 32, 25, 27 | 56, 59, 54 | 47, 53, 49 |
+| 1,000 counts/s | 55, 44, 50 | 36, 36, 35 | 60, 64, 61 | 64, 61, 61 |
+| 4,000 counts/s | 639, 471, 527 | 73, 60, 66 | 88, 93, 83 | 86, 94, 84 |
+| Bursts of 300 | 168, 140, 150 | 81, 73, 71 | 88, 90, 87 | 78, 106, 88 |
+| Slow nodes | 359, 481, 452 | 208, 177, 151 | 92, 91, 167 | 116, 100, 87 |
+| Pauses | 190, 256, 194 | 46, 42, 39 | 64, 73, 83 | 60, 83, 89 |
+| A lost zone | 74, 95, 89 | 40, 42, 37 | 110, 111, 91 | 94, 106, 104 |
+| Overload, thousands refused of 50,000 | 25.6, 22.8, 25.2 | 20.4, 16.6, 19.4 | 17.0, 19.5, 16.8 | 17.0, 19.8, 17.1 |
 
-One figure is worse: beside slow nodes on 12 nodes, the update p99 rose from 93, 53, 82 to 200, 100, 130. I chose among the variants with these same seeds.
+On 200 nodes at 1,000 counts/s it went from 65, 69, 66 to 68, 65, 72. One figure is worse: beside slow nodes on 12 nodes, the update p99 rose from 93, 53, 82 to
+178, 87, 121. I chose among the variants with these same seeds, and none of this has been timed on real processes.

@@ -29,7 +29,7 @@ final class NodeScores {
     private static final double PRIOR_NANOS = (double) MILLISECONDS.toNanos(2);
 
     /** A range moves only for this gain, since a follower starts later and may fail rule F. */
-    private static final double MIN_GAIN_NANOS = (double) MILLISECONDS.toNanos(3);
+    private static final double MIN_GAIN_NANOS = (double) MILLISECONDS.toNanos(6);
 
     /** Several rounds' worth. */
     private static final double LONG_BACKLOG_NANOS = (double) MILLISECONDS.toNanos(30);
