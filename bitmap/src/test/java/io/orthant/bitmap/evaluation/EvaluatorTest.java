@@ -13,11 +13,15 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +86,50 @@ class EvaluatorTest {
     }
 
     @Test
+    void countsWidePatternsAndLongExpressionsOverScatteredIds() {
+        SplittableRandom random = new SplittableRandom(3);
+        Map<Long, Integer> tagCountsByUser = new HashMap<>();
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int index = 0; index < 8_692; index++) {
+            IdSet users = IdSet.of(random.longs(3, 0, 20_000)
+                    .map(id -> id % 2 == 0 ? id * 70 : Long.MAX_VALUE - id)
+                    .toArray());
+            users.forEach(user -> tagCountsByUser.merge(user, 1, Integer::sum));
+            batch.append(UpdateBatch.Kind.ADD, "t" + index, users);
+        }
+        RangeStore store = RangeStore.create(heap, IdInterval.ALL);
+        store.apply(batch.append(UpdateBatch.Kind.ADD, "other", IdSet.of(1)).build());
+        IntToLongFunction countUsersWithTags = minTagCount -> tagCountsByUser.values().stream()
+                .filter(count -> count >= minTagCount)
+                .count();
+        long userCount = tagCountsByUser.size();
+        Map<String, Long> expectedCounts = Map.of(
+                "ANY(t*)",
+                userCount,
+                "NOT ANY(t*)",
+                1L,
+                "AT_LEAST(3, t*)",
+                countUsersWithTags.applyAsLong(3),
+                "AT_LEAST(3, t*, t*, other)",
+                countUsersWithTags.applyAsLong(2),
+                "AT_LEAST(2, ANY(t*), other)",
+                0L,
+                joinOperands(10, " AND ", "ANY(t*, unknown%d)"),
+                userCount,
+                joinOperands(500, " AND ", "ANY(t*, t%d)"),
+                userCount,
+                "AT_LEAST(2, " + joinOperands(1_000, ", ", "t*") + ")",
+                userCount,
+                joinOperands(500, " AND ", "(other OR t%d)"),
+                1L);
+
+        expectedCounts.forEach((expression, expected) -> assertThat(
+                        startCount(expression, store.getVersion()).finish())
+                .as("%.60s", expression)
+                .containsExactly(expected));
+    }
+
+    @Test
     void leavesNoStateBehindWhenClosedHalfWay() {
         RangeVersion version = createManyTags();
         SlicedEvaluation<long[]> evaluation = startCount("AT_LEAST(50, t*)", version);
@@ -130,6 +178,10 @@ class EvaluatorTest {
         RangeStore store = RangeStore.create(heap, IdInterval.ALL);
         store.apply(batch.build());
         return store.getVersion();
+    }
+
+    private static String joinOperands(int operandCount, String separator, String format) {
+        return IntStream.range(0, operandCount).mapToObj(format::formatted).collect(Collectors.joining(separator));
     }
 
     private static SlicedEvaluation<long[]> startCount(String expression, RangeVersion version) {

@@ -79,6 +79,32 @@ class SegmentFileTest {
     }
 
     @Test
+    void checkpointCopiesNoByteThatIsDamagedAfterTheLoad() throws IOException {
+        Stores.apply(store, Kind.ADD, "a", 1, 70_000, 1L << 50);
+        Stores.apply(store, Kind.ADD, "b", LongStream.range(0, 100).toArray());
+        long expectedDigest = store.getVersion().computeDigest();
+        byte[] content = saveBaseFile();
+        int refusedCount = 0;
+        for (int offset = 0; offset < content.length; offset++) {
+            for (boolean isRenumbering : List.of(false, true)) {
+                ByteArrayFile input = new ByteArrayFile(content.clone());
+                RangeStore cold = loadStore(input);
+                input.bytes[offset] ^= (byte) 0xFF;
+                try {
+                    Stores.finishCheckpoint(cold, cold.beginCheckpoint(isRenumbering), 0);
+                } catch (UnreadableTagException | CorruptSegmentException e) {
+                    refusedCount++;
+                    continue;
+                }
+                assertThat(cold.getVersion().computeDigest())
+                        .as("offset %d", offset)
+                        .isEqualTo(expectedDigest);
+            }
+        }
+        assertThat(refusedCount).isPositive();
+    }
+
+    @Test
     void findsEveryTagThroughTheIndexOfEachFile() throws IOException {
         int tagCount = 3000;
         Stores.apply(

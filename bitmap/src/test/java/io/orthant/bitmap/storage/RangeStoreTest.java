@@ -12,7 +12,9 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,6 +47,27 @@ class RangeStoreTest {
         apply(store, Kind.ADD, "a", 1);
         assertThat(borrowed.tryRetain()).isFalse();
         assertThatIllegalStateException().isThrownBy(() -> count(borrowed, "a"));
+    }
+
+    @Test
+    void separatesTagsWithEqualHashes() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Integer, String> tagsByHash = new HashMap<>();
+        String first = null;
+        String second = "";
+        while (first == null) {
+            second = "tag" + random.nextLong();
+            first = tagsByHash.put(TagKey.of(second).hashCode(), second);
+        }
+        apply(store, Kind.ADD, first, 1);
+        assertThat(store.getVersion().hasTag(second)).isFalse();
+        apply(store, Kind.ADD, second, 2, 3);
+        apply(store, Kind.ADD, second, 4);
+        for (int round = 0; round < 2; round++) {
+            assertThat(count(store.getVersion(), first)).isEqualTo(1);
+            assertThat(count(store.getVersion(), second)).isEqualTo(3);
+            Stores.finishCheckpoint(store, store.beginCheckpoint(true), 0);
+        }
     }
 
     @Test

@@ -4,16 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdHash;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** When segment files are rewritten, and what happens if they cannot be read. */
 class SegmentLifecycleTest extends ReplicaHostFixture {
+    private static final int PAGE_BYTES = 4096;
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rebuildsAReplicaWhoseSegmentIsUnreadable(boolean isFoundAtTheStart) {
@@ -32,6 +41,42 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
         simulation.waitUntil(() -> !listFiles("n2", "quarantine-segment-").isEmpty(), TIMEOUT);
         awaitCount(0, 1000, "n2");
         assertThat(getDamageCount("n2")).isOne();
+    }
+
+    @Test
+    void pageThatIsZeroedOnlyDuringASaveOfAColdTagReachesNoReplica() {
+        long[] userIds = LongStream.range(0, 30_000).map(index -> 2 * index).toArray();
+        processes.get("n1").getEnvironment().nativeHeap().setBudgetBytes(0);
+        assertThat(propose(0, createWrite(IdInterval.ALL, ++sequence, Kind.ADD, userIds)))
+                .isEqualTo(Outcome.DONE);
+        LocalReplica leader = hosts.get("n1").findReplica(0);
+        simulation.waitUntil(() -> leader.getView().data().computeTagBytes("a") < 100, TIMEOUT);
+        SimulatedDisk disk = getDisk("n1");
+        String name = listFiles("n1", "segment-").getLast();
+        byte[] original = disk.getContent(name);
+        byte[] damaged = original.clone();
+        Arrays.fill(damaged, PAGE_BYTES, 2 * PAGE_BYTES, (byte) 0);
+
+        disk.setContent(name, damaged);
+        Write stage = createTagWrite(new TagStep.Stage(1, TagOperation.Save.parse("saved", "a")));
+        simulation.awaitResult(startProposal("n1", stage));
+        assertThat(getDamageCount("n1")).isOne();
+        if (disk.listFiles().contains(name)) {
+            disk.setContent(name, original);
+        }
+        assertThat(propose(0, stage)).isEqualTo(Outcome.DONE);
+        assertThat(propose(0, createTagWrite(new TagStep.Resolve(1, true, 0)))).isEqualTo(Outcome.DONE);
+
+        for (String nodeId : List.of("n1", "n2", "n3")) {
+            awaitCount(0, userIds.length, nodeId);
+            LocalReplica replica = hosts.get(nodeId).findReplica(0);
+            simulation.waitUntil(() -> replica.getView().data().hasTag("saved"), TIMEOUT);
+            Plan difference = Plan.compile(ExpressionParser.parse("a XOR saved"));
+            assertThat(Evaluator.getForCurrentThread()
+                            .count(difference, replica.getView().data(), IdInterval.ALL))
+                    .as(nodeId)
+                    .isZero();
+        }
     }
 
     @ParameterizedTest
@@ -97,6 +142,10 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
             assertThat(sizes).hasSizeLessThanOrEqualTo(9);
         }
         assertThat(writtenBytes).isLessThan(12L * checkpointCount * deltaBytes);
+    }
+
+    private Write createTagWrite(TagStep step) {
+        return new Write(IdInterval.ALL, "producer", ++sequence, new Operation.ChangeTags(step));
     }
 
     private void applyUpdate(Kind kind, String tag, List<String> userIds) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.Update;
+import io.orthant.server.backup.BackupSummary;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.File;
@@ -16,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,8 +34,8 @@ class SegmentDamageTest {
     Path directory;
 
     @Test
-    void zeroedPageOfALeaderReachesNoCountAndNoSavedTag() throws IOException {
-        try (TestCluster cluster = TestCluster.builder(directory).start()) {
+    void zeroedPageOfALeaderReachesNoCountNoSavedTagAndNoBackup() throws IOException {
+        try (TestCluster cluster = startCluster("source")) {
             OrthantClient client = cluster.getClient();
             client.update(List.of(Update.add(
                     "a", LongStream.range(0, USER_COUNT).map(index -> 2 * index).toArray())));
@@ -55,6 +57,7 @@ class SegmentDamageTest {
                                 .toList()));
                 assertCountIsRightOrFails(leader);
                 leader.saveTag("saved", "a");
+                leader.post("/v1/admin/backup", Map.of("name", "first"), BackupSummary.class);
             }
 
             // The compaction after the split may replace a file before the scrub finds its damage.
@@ -69,6 +72,19 @@ class SegmentDamageTest {
                 }
             }
         }
+        try (TestCluster cluster = startCluster("target")) {
+            OrthantClient client = cluster.getClient();
+            client.post("/v1/admin/restore", Map.of("name", "first"), BackupSummary.class);
+            assertThat(client.count("a AND saved")).isEqualTo(USER_COUNT);
+            assertThat(client.count("ALL")).isEqualTo(USER_COUNT);
+        }
+    }
+
+    private TestCluster startCluster(String name) throws IOException {
+        return TestCluster.builder(directory.resolve(name))
+                .withOptions(options -> options.withServerArguments(_ ->
+                        List.of("--backup-dir", directory.resolve("backups").toString())))
+                .start();
     }
 
     /** Returns false if the node has deleted the file. */

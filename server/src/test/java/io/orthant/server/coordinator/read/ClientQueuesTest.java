@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the queues of one of nine nodes, whose queries a FIFO server completes at one per {@code serviceMillis}. */
 class ClientQueuesTest {
@@ -40,30 +42,42 @@ class ClientQueuesTest {
 
     @Test
     void refusesOnlyTheClientAtThreeTimesSaturationAndKeepsGoodput() {
-        measureOverload(1);
-        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(300));
+        measureOverload(8_000, 1);
+        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(260));
         assertBurstIsServed();
     }
 
     @Test
     void refusesQueriesThatWouldTimeOut() {
         serviceMillis = 150;
-        measureOverload(50);
-        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(5_000));
+        measureOverload(20_000, 50);
+        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(4_700));
         serviceMillis = 3;
         assertBurstIsServed();
     }
 
-    @Test
-    void queriesOnAnUnavailableRangeDelayNoOthers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queriesOnAnUnavailableRangeDelayNoOthers(boolean isAfterOverload) {
+        if (isAfterOverload) {
+            serviceMillis = 150;
+            runLoad(20_000, 50);
+            serviceMillis = 3;
+            while (!serverQueue.isEmpty()) {
+                serverQueue.remove().run();
+            }
+            completedCount = 0;
+            maxLatencyNanos = 0;
+        }
+
         IntStream.range(0, 1_000).forEach(_ -> submitQuery(0, UNAVAILABLE_IDS));
         runLoad(900, 9);
         assertThat(completedCount).isEqualTo(101);
         assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(10));
     }
 
-    private void measureOverload(int arrivalGapMillis) {
-        runLoad(21_000, arrivalGapMillis);
+    private void measureOverload(int warmUpMillis, int arrivalGapMillis) {
+        runLoad(warmUpMillis, arrivalGapMillis);
         completedCount = 0;
         maxLatencyNanos = 0;
         runLoad(6_000, arrivalGapMillis);

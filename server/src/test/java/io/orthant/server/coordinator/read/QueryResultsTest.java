@@ -136,6 +136,24 @@ class QueryResultsTest {
     }
 
     @Test
+    void refusesAnUpdateAboveAThirdOfTheHeap() {
+        ReadCluster small = new ReadCluster(1, 3, FanOut.DEFAULT, false, 0, 1 << 20);
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(
+                        UpdateBatch.Kind.ADD,
+                        "a",
+                        IdSet.of(new SplittableRandom(1)
+                                .longs(100_000, 0, Long.MAX_VALUE)
+                                .toArray()))
+                .build();
+        CompletableFuture<Void> update =
+                small.nodes.getFirst().writes().update(batch, WriteOptions.withTimeout(Duration.ofSeconds(30)));
+        assertThat(small.awaitError(update, ErrorCode.LIMIT_EXCEEDED).getDetail())
+                .contains("send fewer pairs");
+        small.awaitError(small.nodes.getLast().queries().count("a", EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+    }
+
+    @Test
     void refusesASaveWhoseAudienceWouldExhaustTheHeap() {
         ReadCluster small = new ReadCluster(1, 3, FanOut.DEFAULT, false, 0, 64 << 20);
         long[] everyOtherId = new long[IdSet.WORD_COUNT];
