@@ -7,4 +7,3 @@ Restore one with `git diff --binary BASE COMMIT | git apply --3way`.
 |---|---|---|
 | More kinds of ID in the tests and the benchmark | 255cf40 | 43cda2d |
 | One scatter-gather with stage timers, and three loosened tests | e78a1d9 | 5420fd7 |
-| Replica groups | e829b4f | 56d7f28 |
