@@ -106,6 +106,14 @@ public final class RangeVersion {
                         - Entries.getAddSeconds(getContent().directory.findEntry(key)));
     }
 
+    /** Returns the members of {@code tag}, or null if it has over {@code maxRowCount} rows. A cold tag stays cold. */
+    public @Nullable IdSet readSmallTag(String tag, int maxRowCount) {
+        RowSet rows = getContent().readRows(TagKey.of(tag)).cacheSinglePart();
+        return rows.countRows(maxRowCount) > maxRowCount
+                ? null
+                : content.dictionary.toIds(content.createRowFilter().apply(rows).collectRows());
+    }
+
     public boolean hasTagWithPrefix(String prefix) {
         return streamTags(prefix, null).findFirst().isPresent();
     }

@@ -46,6 +46,9 @@ public final class RangeFile {
 
     private static final int TAG_PAGE_SIZE = 4096;
 
+    /** At most 1 MiB of string IDs. */
+    private static final int MAX_SMALL_TAG_ROWS = 4000;
+
     /** Receives each batch of a file; it may throw to abandon the file. */
     public interface BatchHandler {
         void handleBatch(UpdateBatch batch) throws IOException;
@@ -136,7 +139,7 @@ public final class RangeFile {
         do {
             List<String> tags = version.listTags("", fromTag, TAG_PAGE_SIZE + 1);
             for (String tag : tags.subList(0, Math.min(tags.size(), TAG_PAGE_SIZE))) {
-                writeSet(Kind.ADD, tag, new Expression.Tag(tag));
+                writeTag(tag);
             }
             fromTag = tags.size() > TAG_PAGE_SIZE ? tags.getLast() : null;
         } while (fromTag != null);
@@ -150,6 +153,17 @@ public final class RangeFile {
     }
 
     /** Writes at least one update, so that an empty tag stays known. */
+    /** Most tags are small, and for them paging through intervals would cost far more than their members. */
+    private void writeTag(String tag) throws IOException {
+        IdSet members = interval.contains(version.getInterval()) ? version.readSmallTag(tag, MAX_SMALL_TAG_ROWS) : null;
+        if (members == null) {
+            writeSet(Kind.ADD, tag, new Expression.Tag(tag));
+        } else {
+            appendUpdate(Kind.ADD, tag, members);
+            SlicedThread.yieldIfDue();
+        }
+    }
+
     private void writeSet(Kind kind, String tag, Expression expression) throws IOException {
         Plan plan = Plan.compile(expression);
         for (Long fromId = interval.firstId(); fromId != null; ) {
