@@ -58,9 +58,10 @@ A hashed ID takes 18.5 more bytes in all, of which 8.6 are the dictionary's.
 
 ## Open
 
-- The benchmark has not run with 2^26 users, and `heavy`, `many-tags` and `many-users` have not run on dense rows.
+- The benchmark has not run with 2^26 users. [The other profiles](../docs/performance.md#storage-and-other-data-shapes) ran only on one thread.
+- A first load of 2^21 hashed IDs held 715 and 1,104 MB in two runs, for 242 MB of blocks. In the first, that fell to 275 MB within two minutes.
 - `orthant bench --exports` and `--bulk` use Roaring bitmaps, so they do not work with `--ids string`.
 - The simulator has one scripted scenario per kind of ID, and one for colliding strings. Its random runs use only listed integers.
 - Hashing turns the runs of clustered tags into lists, which no dictionary undoes.
 - A query on part of a range scans all appended IDs. Digests cover a string's position, not its bytes.
-- `ImportTest` has not run since the charges per chunk were removed, and `IdSelector` has no test of its own for colliding strings.
+- `IdSelector` has no test of its own for colliding strings.

@@ -54,3 +54,16 @@ comes from memory, a plan takes 60 µs instead of 104 to 120.
 
 A task collects up to 160 plans while it waits for a worker; [bursts.md](bursts.md#third-round-large-tasks) has the effect. All of them end together, so the first answers of
 a burst come later. With expensive plans that caused a collapse ([read-protocol.md](read-protocol.md#admission)), so a task is also limited to an estimated 40 ms.
+
+## A saturated cluster on the resident copy
+
+A quarter of `local` on 8 cores of a busy machine: 3 nodes, 2^24 users, 125,000 updates/s and 5,000 counts/s offered, on the scheduler's first design. One run each, with
+answers unchecked. The first run also spent 1.7 cores on compilation.
+
+| Counts in flight | Answered per second | Counts per pass | Microseconds per count and range | Cores: evaluation, event loops, HTTP |
+|---|---|---|---|---|
+| 300 | 2,796 | 57 | 86 | 4.7, 1.2, 0.3 |
+| 1,500 | 3,974 | 135 | 78 | 5.8, 1.1, 0.4 |
+
+In the second run's profile, loops over bitsets take 28%, loading lists 10%, scattering them 9%, opening tags and choosing strategies 11%, and applying updates 8%.
+Part of the last is copying bitsets that a long pass holds. No single cost is large enough to double the rate.
