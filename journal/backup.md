@@ -26,3 +26,9 @@ detect an ID changed into another; the files' SHA-256 covers that up to the poin
 
 One run on a shared 32-core machine with a local disk, 851 million pairs in 17 ranges: nine nodes wrote 1.37 GB, 1.6 bytes
 per pair, in 3.1 s, and five nodes verified, restored and checked it in 11.2 s.
+
+## Small tags on dense rows
+
+A backup selected each tag through the evaluator, which pages through ID intervals with a mask for each. On dense rows that cost a tag of a few
+members as much as a bitset. Tags of up to 4,000 rows are now read directly. Three nodes on 8 cores, with 2^24 users, 1,600 counts/s and 125,000 updates/s,
+took 82 s before and 54 s after, in one run each; the second ran beside tests. The counts ended after 30 s in both.

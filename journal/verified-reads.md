@@ -82,5 +82,3 @@ to 2.5 s, and served after 6.5 s, at a load average of 50 on 32 cores.
 - A start was timed with 390 MB per node only. At that rate, the 7 GB of a large node would take about 40 s.
 - `SegmentDamageTest` first required a quarantine, but the compaction after its split may replace the file before anything reads it.
   `SegmentLifecycleTest` covers the quarantine.
-- About 20 classes of `server.replica` still form one cycle. It closes through `Replica` and its helpers calling `ReplicaHost`, and through
-  `NodeStore` reading `Replica`.

@@ -152,7 +152,6 @@ public final class RangeFile {
         return counts;
     }
 
-    /** Writes at least one update, so that an empty tag stays known. */
     /** Most tags are small, and for them paging through intervals would cost far more than their members. */
     private void writeTag(String tag) throws IOException {
         IdSet members = interval.contains(version.getInterval()) ? version.readSmallTag(tag, MAX_SMALL_TAG_ROWS) : null;
@@ -164,6 +163,7 @@ public final class RangeFile {
         }
     }
 
+    /** Writes at least one update, so that an empty tag stays known. */
     private void writeSet(Kind kind, String tag, Expression expression) throws IOException {
         Plan plan = Plan.compile(expression);
         for (Long fromId = interval.firstId(); fromId != null; ) {
