@@ -66,6 +66,19 @@ bin/orthant bench local --data-dir /tmp/b --heap 2g --secure --import-threads 16
 The medians of count p99 and throughput are better, by 17% and 11%, but the ranges overlap. Updates wait longer in an overload, and the
 817 ms are unexplained. The resident copy stays for its memory and its verified reads.
 
+With the scheduler, replica groups and defragmentation too, and with `--connections 3000 --counts-per-second 1000,5000`. Latencies are in ms. The release does worse
+than above, perhaps because it may queue ten times as many counts. The gains of these changes were not measured separately.
+
+| | 9f7d320 | 58b6e44 |
+|---|---|---|
+| First load, s | 98, 70, 86 | 49, 50, 55 |
+| Count p50 at 1,000/s | 50, 45, 31 | 13, 10, 12 |
+| Count p99 | 3,329, 2,069, 1,025 | 169, 51, 62 |
+| Update p99 | 2,469, 1,204, 1,072 | 970, 75, 77 |
+| Cores used by the nodes | 25.6, 25.6, 24.4 | 20.8, 17.5, 19.0 |
+| Counts/s answered of 5,000 | 1,817, 1,829, 1,911 | 2,896, 2,672, 2,439 |
+| Resident bytes per loaded pair and replica | | 2.16, 2.11, 2.11 |
+
 ## Other measurements
 
 Real processes at commit 3712a48 on a shared machine, once each unless stated.
