@@ -22,19 +22,19 @@ tests below in full. Of the other modified tests it read the removed lines. Wher
 |---|---|---|---|---|
 | `ClientQueuesTest` (was `AdmissionControlTest`), maximum latency at three times saturation | under 250 ms, after 8 s | under 300 ms, after 21 s | 254 ms after 21 s | under 260 ms, after 8 s |
 | The same with 150 ms per query | under 2.5 s, after 20 s | under 5 s, which is the queries' timeout, after 21 s | **4.6 s** after 20 s | under 4.7 s, after 20 s |
+| `NodeScoresTest` (was `NodeBacklogsTest`), rounds to avoid a slow node and to return | 30 and 100 | 60 and 200 | 30 and 100 pass at 58b6e44; 30 fails since 114cfc5 raised the minimum gain to 6 ms | 60 and 100 |
 | `ControllerTest`, leaders of a hot tail on five nodes | at least 4 | at least 3 | 3 | unchanged |
 | `BalancingTest`, first load on 200 nodes | led bytes under 1.15 of the mean | stored bytes under 1.4 | 1.39 | unchanged |
 | `ControllerTest`, a node returns after its replacement | leads 2 of 10 ranges, its exact share | holds at least 5 of 30 replicas | does not reach its share of 6 | unchanged |
 
 The first two are a regression for a client that overloads the cluster with slow queries: its excess now waits at the entry node, and was refused at once before.
-The others follow from replica groups, which have one leader each. For the same reason four tests of leader balance were removed, among them the one in which a returning node regains leaderships.
+The last three follow from replica groups, which have one leader each. For the same reason four tests of leader balance were removed, among them the one in which a returning node regains leaderships.
 
 ### Restored
 
 | Test | Loss | Now |
 |---|---|---|
 | `ClientQueuesTest`, an unavailable range | No overload preceded the outage | Runs with and without one |
-| `NodeScoresTest` (was `NodeBacklogsTest`) | 60 rounds to avoid a slow node and 200 to return | 30 and 100 again |
 | `ImportTest.isolatedIdsDoNotExhaustTheHeap` | A million hashed IDs now fit one update, so it checks their count instead of a refusal. No test of the heap limit of an update remained | `QueryResultsTest.refusesAnUpdateAboveAThirdOfTheHeap` |
 | `RangeStoreTest.separatesTagsWithEqualHashes` | Deleted, although `TagKey` still hashes names | Restored |
 | `RangeStoreTest`, a checkpoint after damage to each byte | Deleted; one zeroed page remained | In `SegmentFileTest`. Each checkpoint is refused or has the right digest, since it no longer reads every byte |

@@ -186,6 +186,37 @@ A Kafka group whose offsets had expired replayed a topic that still started at o
 break each first start, and a durable record of groups needs a new API. A group without offsets now needs the flag if the first record is over a day old.
 That relies on the records' timestamps, and on offsets being kept for at least a day.
 
+### After the storage rewrite
+
+A model that had written none of the product ran the unchanged check once at commit 58b6e44, locally, with `--duration 240 --tmpfs`: 25 faults of 12 kinds,
+3 interrupted restores, 117 ranges at the end, 42,167 checks and **no violation**. Simulator seeds 1 to 1,500 pass at that commit.
+
+| Checks | Count |
+|---|---|
+| P1 and P2: reads of versioned and appended tags | 12,158 |
+| P1 and P2: staged races | 9 |
+| P2: one version per range; whole tags | 3,401; 4,343 |
+| P2: random expressions | 6,016 |
+| P3: constant tags; races with splits | 2,150; 1,009 |
+| P4: service with a majority; refusal without one | 138; 126 |
+| No partial answer, `unverified_tags`, `safe-to-stop` | 66 |
+| Retries | 321 |
+| API statements | 201 |
+| Backups and restores | 95 |
+| Revocations | 12,134 |
+
+The run used integer IDs only, and did not aim at cold tags, suppression or retention. The later commits 114cfc5 (choice of evaluators) and 14a30fa (backups of small tags)
+were not part of it. Both drains returned 504.
+
+`testkit/plant-bugs -- --seeds 1500` found 40 of the 44 planted bugs:
+
+| Not found | Follow-up |
+|---|---|
+| `ack-at-commit` | The patch had not compiled since 877519c. After its repair, seed 2 finds it |
+| `no-copy-detection` | Seed 1660 finds it |
+| `no-memory-evidence` | `DiskFaultTest.memoryRevealsARollbackThatNoReachableNodeKnowsOf` finds it; no further seeds were run |
+| `read-across-restore` | Not found, [as before](simulator.md#tag-operations-restores-and-tokens-together) |
+
 ## Does the checker find bugs?
 
 Eight patches of `testkit/planted-bugs` ran for 60 s each, with the faults that suit them.
