@@ -76,6 +76,9 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     @Nullable
     Double countsPerSecond;
 
+    @Option(names = "--updates-per-second", description = "Default: ${DEFAULT-VALUE}.")
+    double updatesPerSecond = LoadSettings.REFERENCE_UPDATES_PER_SECOND;
+
     @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
     int nodeCount = 9;
 
@@ -230,7 +233,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                         warmUp,
                         scenario.getDurationSeconds(),
                         isIdle ? 0 : Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
-                        isIdle ? 0 : LoadSettings.REFERENCE_UPDATES_PER_SECOND,
+                        isIdle ? 0 : updatesPerSecond,
                         LoadSettings.REFERENCE_CONNECTION_COUNT,
                         scenario == Scenario.BURSTS ? BURST_SIZE : 0,
                         hasExports ? EXPORT_COUNT : 0,
