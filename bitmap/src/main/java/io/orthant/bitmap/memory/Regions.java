@@ -14,7 +14,9 @@ import java.lang.invoke.MethodHandle;
  * memory, and so map small pages, before the advice.
  */
 final class Regions {
-    private static final long PAGE_BYTES = 4096;
+    /** 16 or 64 KiB on some ARM kernels. {@code madvise} rounds a length up to it, so a smaller value would erase live blocks. */
+    private static final long PAGE_BYTES = readPageBytes();
+
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
@@ -72,6 +74,15 @@ final class Regions {
             }
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call madvise", e);
+        }
+    }
+
+    private static long readPageBytes() {
+        try {
+            return (int) Libc.linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT))
+                    .invokeExact();
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call getpagesize", e);
         }
     }
 

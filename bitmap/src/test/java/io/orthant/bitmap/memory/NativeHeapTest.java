@@ -3,6 +3,8 @@ package io.orthant.bitmap.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.kernel.Memory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +13,16 @@ import org.junit.jupiter.api.Test;
 
 class NativeHeapTest {
     private record Block(long address, byte[] content) {}
+
+    @Test
+    void usesThePageSizeOfTheKernel() throws IOException {
+        byte[] output = new ProcessBuilder("getconf", "PAGESIZE")
+                .start()
+                .getInputStream()
+                .readAllBytes();
+        assertThat(Regions.roundToPages(1))
+                .isEqualTo(Long.parseLong(new String(output, StandardCharsets.UTF_8).strip()));
+    }
 
     @Test
     void keepsBlocksApartAndReturnsEmptyRegions() {
