@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -66,22 +67,51 @@ public record ResidentBudget(Path root, long totalBytes, long maxHeapBytes) {
 
     /** The JVM's figure for free memory is of no use here, since it counts the page cache as used. */
     private long readAvailableBytes() {
-        long machineKib = sumFields("proc/meminfo", Set.of("MemAvailable:"));
-        long containerUsedBytes = sumFields("sys/fs/cgroup/memory.stat", Set.of("anon", "shmem"))
-                + sumFields("sys/fs/cgroup/memory/memory.stat", Set.of("total_rss", "total_shmem"));
+        long machineKib = sumFields(root.resolve("proc/meminfo"), Set.of("MemAvailable:"));
+        long containerUsedBytes = Math.max(
+                readCgroupUsage("", "memory.max", Set.of("anon", "shmem")),
+                readCgroupUsage("memory", "memory.limit_in_bytes", Set.of("total_rss", "total_shmem")));
         return Math.min(machineKib == 0 ? totalBytes : machineKib << 10, totalBytes - containerUsedBytes);
     }
 
-    /** Sums the values of {@code names} in a file with a name and a number per line. Returns 0 without that file. */
-    private long sumFields(String fileName, Set<String> names) {
+    /**
+     * Returns the usage of the outermost cgroup of this process whose limit is {@code totalBytes}, or else of the mount's
+     * root. That root is the container, but for a systemd service with {@code MemoryMax} it is the whole machine.
+     *
+     * @param controller empty for cgroup v2
+     */
+    private long readCgroupUsage(String controller, String limitFileName, Set<String> usageFields) {
+        Path mount = root.resolve("sys/fs/cgroup").resolve(controller);
+        Path ownCgroup = readLines(root.resolve("proc/self/cgroup")).stream()
+                .map(line -> line.split(":", 3))
+                .filter(fields -> fields[1].equals(controller))
+                .map(fields -> mount.resolve("." + fields[2]).normalize())
+                .findFirst()
+                .orElse(mount);
+        Path limitedCgroup = mount;
+        for (Path cgroup = ownCgroup; cgroup != null && cgroup.startsWith(mount); cgroup = cgroup.getParent()) {
+            if (readLines(cgroup.resolve(limitFileName)).contains(Long.toString(totalBytes))) {
+                limitedCgroup = cgroup;
+            }
+        }
+        return sumFields(limitedCgroup.resolve("memory.stat"), usageFields);
+    }
+
+    /** Sums the values of {@code names} in a file with a name and a number per line. */
+    private static long sumFields(Path file, Set<String> names) {
+        return readLines(file).stream()
+                .map(line -> line.split(" +", 3))
+                .filter(fields -> names.contains(fields[0]))
+                .mapToLong(fields -> Long.parseLong(fields[1]))
+                .sum();
+    }
+
+    /** Returns no lines if {@code file} is missing. */
+    private static List<String> readLines(Path file) {
         try {
-            return Files.readAllLines(root.resolve(fileName)).stream()
-                    .map(line -> line.split(" +", 3))
-                    .filter(fields -> names.contains(fields[0]))
-                    .mapToLong(fields -> Long.parseLong(fields[1]))
-                    .sum();
+            return Files.readAllLines(file);
         } catch (IOException e) {
-            return 0;
+            return List.of();
         }
     }
 }
