@@ -189,6 +189,11 @@ public final class RowDictionary {
         return hasDeletedUsers || hasRowsOutsideInterval;
     }
 
+    /** Reports that a row may have lost its last tag. Like a deletion, this makes a renumbering remove its ID. */
+    public void markUnusedRows() {
+        hasDeletedUsers = true;
+    }
+
     /** Returns whether the other half of a split still takes rows. */
     public boolean hasRowsOutsideInterval() {
         return hasRowsOutsideInterval;

@@ -57,6 +57,15 @@ final class StagedTags {
     }
 
     void discardTags(TagSet targets) {
-        content.listKeys(targets, TagKey::toStagedKey).forEach(writer::dropTag);
+        for (TagKey stagedKey : content.listKeys(targets, TagKey::toStagedKey)) {
+            // The mask of a replace gives rows to deleted users, whose IDs must not outlive it.
+            if (content.readRows(stagedKey)
+                            .subtract(content.readRows(TagKey.KNOWN_USERS))
+                            .countRows(0)
+                    > 0) {
+                content.dictionary.markUnusedRows();
+            }
+            writer.dropTag(stagedKey);
+        }
     }
 }

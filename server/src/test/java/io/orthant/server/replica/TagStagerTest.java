@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.server.replica.tags.TagOperation;
@@ -12,12 +14,33 @@ import io.orthant.server.replica.tags.TagVersions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TagStagerTest {
     private static final TagOperation SAVE = TagOperation.Save.parse("saved", "ALL");
 
     private final RangeStore store = RangeStore.create(new NativeHeap(Long.MAX_VALUE), IdInterval.ALL);
     private final TagStager stager = new TagStager(TagVersions.EMPTY, store);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaceMakesARenumberingDueOnlyIfItHoldsTheIdOfADeletedUser(boolean deletesUser) {
+        stager.stageOperation(new TagStep.Stage(1, new TagOperation.Replace(TagSet.ofName("a"))));
+        stager.stageMembers(new TagStep.StageMembers(
+                1,
+                new UpdateBatch.Builder()
+                        .append(UpdateBatch.Kind.ADD, "a", IdSet.of(7))
+                        .build()
+                        .getBytes()));
+        if (deletesUser) {
+            stager.applyUpdates(new UpdateBatch.Builder()
+                    .append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, IdSet.of(1L << 40))
+                    .build());
+        }
+        stager.resolveOperation(new TagStep.Resolve(1, true, 0));
+        assertThat(CompactionPolicy.gainsFromRenumbering(store)).isEqualTo(deletesUser);
+    }
 
     @Test
     void saveMakesNoCompactionDue() {
