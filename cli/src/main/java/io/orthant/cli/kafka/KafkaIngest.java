@@ -3,6 +3,7 @@ package io.orthant.cli.kafka;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.Update;
 import io.orthant.server.ingest.IdScheme;
+import io.orthant.server.replica.Write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +50,7 @@ public final class KafkaIngest {
     /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
     private static final int MAX_BACKLOG_PAIRS = 160_000;
 
-    /** Kafka keeps offsets for 7 days by default, and ranges ignore a replay for a day, so a younger record cannot apply twice. */
+    /** Kafka keeps offsets for 7 days by default, and ranges ignore a replay for longer, so a younger record cannot apply twice. */
     private static final Duration MAX_FIRST_RECORD_AGE = Duration.ofDays(1);
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
@@ -292,7 +293,8 @@ public final class KafkaIngest {
             position = new OffsetAndMetadata(findStartOffset(partition));
         }
         consumer.seek(partition, position);
-        String producerId = "kafka/" + settings.groupId() + "/" + topicId + "/" + partition.partition();
+        String producerId = "kafka/" + settings.groupId() + "/" + topicId + "/" + partition.partition()
+                + Write.LONG_LIVED_PRODUCER_SUFFIX;
         return new PartitionWriter(partition.toString(), producerId, sender, position, requestLastOffsets);
     }
 

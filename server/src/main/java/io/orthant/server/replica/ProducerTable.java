@@ -4,13 +4,18 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.RangeImage.Producer;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** The last sequence of each producer that wrote to a range. It is part of the replicated state. */
 final class ProducerTable {
     /** An hour above the documented 24. */
     private static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(25);
+
+    /** An hour above the documented 30 days. Kafka keeps a stopped consumer's offsets for 7 by default. */
+    private static final long LONG_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(30 * 24 + 1);
 
     /** The heap of a map entry, its record and its string, besides the characters. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
@@ -19,6 +24,9 @@ final class ProducerTable {
 
     /** Least recently used first. */
     private final LinkedHashMap<String, Producer> producers = new LinkedHashMap<>();
+
+    /** Likewise, the IDs that end with {@link Write#LONG_LIVED_PRODUCER_SUFFIX}. */
+    private final LinkedHashMap<String, Producer> longLivedProducers = new LinkedHashMap<>();
 
     private final AtomicLong byteCount = new AtomicLong();
     private long clockMillis;
@@ -52,7 +60,8 @@ final class ProducerTable {
     }
 
     List<Producer> getProducers() {
-        return List.copyOf(producers.values());
+        return Stream.concat(producers.values().stream(), longLivedProducers.values().stream())
+                .toList();
     }
 
     /** Returns an estimate of the heap. Any thread may call it. */
@@ -61,7 +70,7 @@ final class ProducerTable {
     }
 
     boolean hasProducer(String producerId) {
-        return producers.containsKey(producerId);
+        return selectMap(producerId).containsKey(producerId);
     }
 
     long getClockMillis() {
@@ -70,22 +79,30 @@ final class ProducerTable {
 
     void advanceClock(long elapsedMillis) {
         clockMillis += elapsedMillis;
-        while (!producers.isEmpty()
-                && producers.firstEntry().getValue().clockMillis() < clockMillis - RETENTION_MILLIS) {
+        removeExpired(producers, RETENTION_MILLIS);
+        removeExpired(longLivedProducers, LONG_RETENTION_MILLIS);
+    }
+
+    private void removeExpired(SequencedMap<String, Producer> map, long retentionMillis) {
+        while (!map.isEmpty() && map.firstEntry().getValue().clockMillis() < clockMillis - retentionMillis) {
             byteCount.addAndGet(
-                    -ENTRY_OVERHEAD_BYTES - producers.pollFirstEntry().getKey().length());
+                    -ENTRY_OVERHEAD_BYTES - map.pollFirstEntry().getKey().length());
         }
+    }
+
+    private SequencedMap<String, Producer> selectMap(String producerId) {
+        return producerId.endsWith(Write.LONG_LIVED_PRODUCER_SUFFIX) ? longLivedProducers : producers;
     }
 
     /** Returns a negative number for a stale sequence, 0 for a repeated one and a positive number for a new one. */
     int compareSequence(String producerId, long sequence) {
-        Producer producer = producers.get(producerId);
+        Producer producer = selectMap(producerId).get(producerId);
         return producer == null ? 1 : Long.compare(sequence, producer.sequence());
     }
 
     /** Returns false, and records nothing, if the producer is new and the table has {@code maxProducerCount} entries. */
     boolean recordSequence(String producerId, long sequence, int maxProducerCount) {
-        if (producers.size() >= maxProducerCount && !hasProducer(producerId)) {
+        if (producers.size() + longLivedProducers.size() >= maxProducerCount && !hasProducer(producerId)) {
             return false;
         }
         putProducer(new Producer(producerId, sequence, clockMillis));
@@ -93,7 +110,7 @@ final class ProducerTable {
     }
 
     private void putProducer(Producer producer) {
-        if (producers.putLast(producer.producerId(), producer) == null) {
+        if (selectMap(producer.producerId()).putLast(producer.producerId(), producer) == null) {
             byteCount.addAndGet(ENTRY_OVERHEAD_BYTES + producer.producerId().length());
         }
     }

@@ -14,4 +14,7 @@ public record Write(IdInterval interval, String producerId, long sequence, Opera
 
     /** Starts the producer IDs that nodes create. It is a control character, which a client's ID cannot contain. */
     public static final String NODE_PRODUCER_PREFIX = "\u0001";
+
+    /** Ranges remember a producer ID with this suffix for 30 days instead of one. Replicas must agree on it, so it never changes. */
+    public static final String LONG_LIVED_PRODUCER_SUFFIX = "/long-lived";
 }
