@@ -126,6 +126,19 @@ class SecurityTest {
     }
 
     @Test
+    void countRoleCannotSingleOutUsersWithSamples() {
+        String narrowQuery = "{'expression': 'a AND sample(58.764, 58.7641, “x”)'}";
+        ApiClient analyst = createClient("sampler", "count");
+        analyst.post("/v1/count", narrowQuery).expectProblem(403, "forbidden", "whole percentages");
+        analyst.post("/v1/breakdown", narrowQuery).expectProblem(403, "forbidden", "whole percentages");
+        analyst.post("/v1/overlap", "{'expressions': ['SAMPLE(0, 1, “x”)', 'SAMPLE(0, 1, “y”)']}")
+                .expectProblem(403, "forbidden", "one salt");
+        analyst.post("/v1/count", "{'expression': 'SAMPLE(0, 10, “x”) AND SAMPLE(10, 100, “x”)'}")
+                .expectJson("{'count': 0}");
+        createClient("sample-exporter", "export").post("/v1/count", narrowQuery).expectJson("{'count': 0}");
+    }
+
+    @Test
     void tokenWithATagPrefixChangesOnlyItsTags() {
         for (String fields : List.of(
                 "['write'], 'tag_prefix': ''",

@@ -150,8 +150,13 @@ public final class QueryEndpoints {
     private Endpoint.Handler toHandler(Query query) {
         return request -> {
             ReadOptions options = getReadOptions(request);
-            if (options.interval().equals(IdInterval.ALL)
-                    || Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)) {
+            boolean mayReadIds = Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT);
+            if (!mayReadIds) {
+                Parameters parameters = request.getParameters();
+                SampleRestriction.checkExpressions(
+                        parameters.getOrDefault(EXPRESSIONS, List.of(parameters.getOrDefault(EXPRESSION, ""))));
+            }
+            if (mayReadIds || options.interval().equals(IdInterval.ALL)) {
                 return request.cancelOnDisconnect(query.start(request.getParameters(), options));
             }
             // Asynchronous, because parsing must stay off the node's event loop.
