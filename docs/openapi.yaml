@@ -298,6 +298,7 @@ paths:
                 tag: { $ref: "#/components/schemas/Tag" }
                 expression: { $ref: "#/components/schemas/Expression" }
                 allow_unknown_tags: { type: boolean, default: false }
+                if_absent: { type: boolean, default: false, description: Respond with 409 if the tag exists. }
       responses:
         "200":
           description: Success.

@@ -30,16 +30,17 @@ export function connectSaveButton(getExpression, handleSave) {
     replaceButton.hidden = true;
     dialog.showMessage("", false);
   };
+  /** @param {string} reason */
+  const showQuestion = (reason) => {
+    replaceButton.hidden = false;
+    dialog.showMessage(`${reason} Replace them, or enter another name.`, true);
+  };
   const dialog = new FormDialog("save-dialog", async (signal, submitter) => {
     const tag = input.value.trim().normalize("NFC");
     const [existing] = (await listTags({ prefix: tag }, 1, signal)).tags;
     // The node matches the prefix in its normal form, which has plain spaces for no-break spaces.
     if (existing?.tag.length === tag.length && submitter !== replaceButton) {
-      replaceButton.hidden = false;
-      dialog.showMessage(
-        `This tag exists, with ${formatCount(existing.count)} users. Replace them, or enter another name.`,
-        true,
-      );
+      showQuestion(`This tag exists, with ${formatCount(existing.count)} users.`);
       return false;
     }
     const save = { tag, expression: getExpression() };
@@ -49,18 +50,26 @@ export function connectSaveButton(getExpression, handleSave) {
     }
     dialog.disableCancellation();
     dialog.showMessage("Saving… This cannot be cancelled.", false);
-    const { count } = await postJson("tags/save", {
+    const response = await postJson("tags/save", {
       ...save,
+      if_absent: submitter !== replaceButton,
       producer_id: producerId,
       sequence,
       timeout_ms: SAVE_TIMEOUT_MILLIS,
     }).catch((error) => {
+      if (error instanceof ApiError && error.code === "conflict") {
+        return null;
+      }
       throw error instanceof ApiError && error.isRefusal
         ? error
         : new Error(`${describeError(error)}\nThe save may have taken effect. Repeating it here is safe.`);
     });
     unfinishedSave = "";
-    showNotification(`Saved ${formatCount(count)} users as ${tag}`);
+    if (response === null) {
+      showQuestion("Another client has just saved users as this tag.");
+      return false;
+    }
+    showNotification(`Saved ${formatCount(response.count)} users as ${tag}`);
     handleSave();
     return true;
   });

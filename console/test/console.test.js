@@ -126,6 +126,23 @@ test("asks before replacing a tag whose name is typed with a no-break space", as
   assert.equal(runOrthant(["count", '"spring sale"']), String(selectUsers("sports").length));
 });
 
+test("asks before replacing a tag that another client creates during the save", async () => {
+  const page = await openPage("#expression=churned");
+  const createTagFirst = (route) => {
+    runOrthant(["save", "raced", "sports"]);
+    return route.continue();
+  };
+  await page.route("**/tags/save", createTagFirst, { times: 1 });
+  await page.locator("#save").click();
+  await page.getByLabel("Tag name").fill("raced");
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Replace" }).waitFor();
+  assert.equal(runOrthant(["count", "raced"]), String(selectUsers("sports").length));
+  await page.getByRole("button", { name: "Replace" }).click();
+  await page.locator("#save-dialog").waitFor({ state: "hidden" });
+  assert.equal(runOrthant(["count", "raced"]), String(selectUsers("churned").length));
+});
+
 test("applies a save once if its response is lost", async () => {
   runOrthant(["save", "toggled", "sports"]);
   const page = await openPage("#expression=NOT toggled");

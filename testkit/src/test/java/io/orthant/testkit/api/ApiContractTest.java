@@ -198,6 +198,17 @@ class ApiContractTest {
     }
 
     @Test
+    void savesOnlyOnceIfAbsent() {
+        String save =
+                "{'tag': 'created', 'expression': '%s', 'if_absent': true, 'producer_id': 'creator', 'sequence': %d}";
+        writer.post("/v1/tags/save", save.formatted("NOT ALL", 1)).expectJson("{'count': 0}");
+        api.post("/v1/tags/save", save.formatted("NOT ALL", 1)).expectJson("{'count': 0}");
+        api.post("/v1/tags/save", save.formatted("ALL", 2)).expectProblem(409, "conflict", "if_absent");
+        api.post("/v1/count", "{'expression': 'created'}").expectJson("{'count': 0}");
+        writer.post("/v1/tags/drop", "{'tag': 'created'}").expectJson("{'dropped_count': 1}");
+    }
+
+    @Test
     void deduplicatesByProducerSequence() {
         String update =
                 "{'updates': [{'op': '%s', 'tag': 'once', 'user_ids': [100]}], 'producer_id': 'p', 'sequence': %d}";

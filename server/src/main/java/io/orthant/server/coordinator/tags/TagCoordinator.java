@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.tags;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.TagSelection;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -52,13 +54,42 @@ public final class TagCoordinator {
      */
     public CompletableFuture<CountResponse> saveTag(
             String tag, String expression, boolean allowsUnknownTags, WriteOptions options) {
+        return runSave(tag, expression, allowsUnknownTags, options, _ -> CompletableFuture.allOf());
+    }
+
+    /** Like {@link #saveTag}, but fails with {@code conflict} if {@code tag} exists. */
+    public CompletableFuture<CountResponse> saveNewTag(
+            String tag, String expression, boolean allowsUnknownTags, WriteOptions options) {
+        // Updates take no lock. After the staging, the check sees each add that the staged copy lacks.
+        return runSave(tag, expression, allowsUnknownTags, options, transaction -> requireAbsentTag(tag, transaction));
+    }
+
+    private CompletableFuture<Void> requireAbsentTag(String tag, TagTransaction transaction) {
+        Set<String> existingTags = new HashSet<>();
+        return collectExistingTags(TagSet.ofName(tag), transaction, existingTags)
+                .thenRun(() -> {
+                    if (!existingTags.isEmpty()) {
+                        throw new OrthantException(
+                                ErrorCode.CONFLICT,
+                                "tag " + TagNames.describe(tag) + " exists, and if_absent is true; no tag was changed");
+                    }
+                });
+    }
+
+    private CompletableFuture<CountResponse> runSave(
+            String tag,
+            String expression,
+            boolean allowsUnknownTags,
+            WriteOptions options,
+            Function<TagTransaction, CompletableFuture<Void>> postcondition) {
         TagTransaction transaction = createTransaction(TagOperation.Save.parse(tag, expression), options);
         List<String> unknownTags = new ArrayList<>();
         // The trial runs under the locks, so no drop of a source can come between it and the staging.
         return transaction
                 .stageOperation(
                         remaining -> queries.checkSave(expression, createReadOptions(allowsUnknownTags, remaining))
-                                .thenAccept(unknownTags::addAll))
+                                .thenAccept(unknownTags::addAll),
+                        () -> postcondition.apply(transaction))
                 .thenCompose(stagedCount -> transaction
                         .commitOperation()
                         .thenCompose(isOwnCommit -> isOwnCommit

@@ -52,15 +52,20 @@ final class TagTransaction {
     }
 
     CompletableFuture<Long> stageOperation() {
-        return stageOperation(_ -> CompletableFuture.allOf());
+        return lockAndRun(this::stageInAllRanges);
     }
 
     /**
-     * Takes the locks, runs {@code precondition}, and stages the operation in every range. Returns the size of a save's staged
-     * copy. A failure aborts the operation.
+     * Takes the locks, runs {@code precondition}, stages the operation in every range, and runs {@code postcondition}.
+     * Returns the size of a save's staged copy. A failure aborts the operation.
      */
-    CompletableFuture<Long> stageOperation(Function<WriteOptions, CompletableFuture<Void>> precondition) {
-        return lockAndRun(() -> precondition.apply(getRemainingTimeout()).thenCompose(_ -> stageInAllRanges()));
+    CompletableFuture<Long> stageOperation(
+            Function<WriteOptions, CompletableFuture<Void>> precondition,
+            Supplier<CompletableFuture<Void>> postcondition) {
+        return lockAndRun(() -> precondition
+                .apply(getRemainingTimeout())
+                .thenCompose(_ -> stageInAllRanges())
+                .thenCompose(reply -> postcondition.get().thenApply(_ -> reply)));
     }
 
     /** Like {@link #stageOperation()}, and runs {@code read} under the locks, at the same time as the staging. */

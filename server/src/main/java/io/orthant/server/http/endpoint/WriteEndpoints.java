@@ -83,7 +83,8 @@ public final class WriteEndpoints {
                         this::saveTag,
                         Fields.TAG,
                         Fields.EXPRESSION,
-                        Fields.ALLOW_UNKNOWN_TAGS),
+                        Fields.ALLOW_UNKNOWN_TAGS,
+                        Fields.IF_ABSENT),
                 Endpoint.ofApi(
                         "/import",
                         Role.WRITE,
@@ -184,7 +185,9 @@ public final class WriteEndpoints {
         getScope(request).checkTag(tag);
         String expression = request.getParameters().require(Fields.EXPRESSION);
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
-        return tagOperations.saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request));
+        return request.getParameters().getOrDefault(Fields.IF_ABSENT, false)
+                ? tagOperations.saveNewTag(tag, expression, allowsUnknownTags, getWriteOptions(request))
+                : tagOperations.saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request));
     }
 
     private CompletableFuture<?> importBody(Request request) {
