@@ -177,6 +177,12 @@ def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatc
             list(client.iterate_users("saved"))
         client.export_users("saved", tmp_path / "users.txt")
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(C)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "_query", save_after_plan)
+        pending_sources = [a] * 100
+        client.export_users("saved", tmp_path / "users.txt")
+    assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(A)
     assert client.drop_tags(["saved", "absent"]) == 1
     assert client.drop_prefix("saved") == 0
 

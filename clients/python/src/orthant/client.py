@@ -33,6 +33,7 @@ _WRITE_ATTEMPT_SECONDS = 5.0
 # Parsing is the bottleneck, so a few ranges in flight suffice.
 _EXPORT_WINDOW_PARTS = 4
 _MAX_EXPORT_ATTEMPTS = 5
+_MAX_PARALLEL_EXPORT_ATTEMPTS = 2
 # The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
 # The last bytes of a complete export. Behind an HTTP/1.0 proxy, nothing else reveals a truncation.
@@ -305,6 +306,9 @@ class Client:
         for attempt_count in itertools.count(1):
             try:
                 plan = self._query("/v1/export/plan", Kind.SCAN, expression=expression, **fields)
+                if attempt_count > _MAX_PARALLEL_EXPORT_ATTEMPTS:
+                    # One request pins all ranges at once, so no further save ends it.
+                    plan = {"parts": [{"from_id": 0, **fields, "urls": [], "range_count": len(plan["parts"]) or 1}]}
                 with path.open("wb") as output:
                     for part in self._fetch_parts(expression, plan):
                         shutil.copyfileobj(part, output)
@@ -352,9 +356,10 @@ class Client:
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
             # Planning has validated the tags against the whole cluster.
             options = _encode_options(part["from_id"], part.get("to_id"), allow_unknown_tags=True)
-            options["version"] = plan["version"]
+            options["version"] = plan.get("version")
             body = _encode_body(self._timeout, expression=expression, format="text", end_marker=True, **options)
-            request = Request(Kind.SCAN, "/v1/export", body, self._timeout * _TRANSFER_TIMEOUT_FACTOR, _END_MARKER)
+            timeout = self._timeout * _TRANSFER_TIMEOUT_FACTOR * part.get("range_count", 1)
+            request = Request(Kind.SCAN, "/v1/export", body, timeout, _END_MARKER)
             try:
                 return self._dispatcher.send(request, part["urls"])
             except ConflictError as error:

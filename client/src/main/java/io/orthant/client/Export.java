@@ -6,16 +6,21 @@ import io.orthant.client.api.ExportPlan;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.QueryOptions;
 import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,7 +42,8 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * version, and a range whose replica fails is fetched from another. Each method fetches the audience again.
  *
  * <p>If one of its tags is saved, replaced or dropped meanwhile, a method starts again. One that has already passed on IDs
- * throws {@code tag_incomplete} instead.
+ * throws {@code tag_incomplete} instead. From the third attempt on, this export reads one stream through one node, which is
+ * slower but pins all ranges at once, so that no further save ends it.
  */
 public final class Export {
     /** Parts travel as bitmaps of about 128 KiB, so eight in flight keep the consuming thread busy. */
@@ -51,15 +58,24 @@ public final class Export {
     /** The timeout limits a node's wait for the range. The transfer and retries after 429 get this multiple of it. */
     private static final int TRANSFER_TIMEOUT_FACTOR = 12;
 
-    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final int MAX_OUTDATED_PLAN_COUNT = 2;
+    private static final int IDS_PER_STREAMED_PART = 16_384;
 
     private final Dispatcher dispatcher;
     private final String expression;
     private final Duration timeout;
     private final Supplier<ExportPlan> planner;
+    private final Supplier<InputStream> textStreamOpener;
+    private final AtomicInteger outdatedPlanCount = new AtomicInteger();
     private volatile ExportPlan plan;
 
-    Export(Dispatcher dispatcher, String expression, Duration timeout, Supplier<ExportPlan> planner) {
+    Export(
+            Dispatcher dispatcher,
+            String expression,
+            Duration timeout,
+            Supplier<ExportPlan> planner,
+            Supplier<InputStream> textStreamOpener) {
+        this.textStreamOpener = textStreamOpener;
         this.dispatcher = dispatcher;
         this.expression = expression;
         this.timeout = timeout;
@@ -89,24 +105,20 @@ public final class Export {
 
     /** As {@link #forEach}, for string IDs, by ascending position. Integer IDs are passed as decimal text. */
     public void forEachString(Consumer<String> action) {
-        openParts(ExportFormat.TEXT)
-                .forEachRemaining(part -> new String(part, 0, getTextLength(part), StandardCharsets.UTF_8)
-                        .lines()
-                        .forEach(action));
+        forEachText(
+                text -> StandardCharsets.UTF_8.decode(text).toString().lines().forEach(action));
     }
 
     /** Passes the audience to {@code action} as one bitmap per range, in ascending order, in bounded memory. */
     public void forEachBitmap(Consumer<Roaring64NavigableMap> action) {
-        openParts(ExportFormat.ROARING64).forEachRemaining(part -> action.accept(decodeBitmap(part)));
+        readBitmaps(action, null);
     }
 
     /** Returns the whole audience, which takes at most about one bit per known user if IDs are dense. */
     public Roaring64NavigableMap toBitmap() {
-        return repeatIfOutdated(() -> {
-            Roaring64NavigableMap audience = new Roaring64NavigableMap();
-            new PartIterator(ExportFormat.ROARING64).forEachRemaining(part -> audience.or(decodeBitmap(part)));
-            return audience;
-        });
+        Roaring64NavigableMap audience = new Roaring64NavigableMap();
+        readBitmaps(audience::or, audience::clear);
+        return audience;
     }
 
     /**
@@ -121,38 +133,118 @@ public final class Export {
             data.flush();
             return audience.getLongCardinality();
         }
-        long idCount = plan.idType() == IdType.STRING ? copyTextParts(output) : writeBitmapsAsText(output);
-        output.flush();
-        return idCount;
+        try {
+            long idCount = plan.idType() == IdType.STRING ? copyTextParts(output) : writeBitmapsAsText(output);
+            output.flush();
+            return idCount;
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
-    private long copyTextParts(OutputStream output) throws IOException {
-        long idCount = 0;
-        for (Iterator<byte[]> parts = openParts(ExportFormat.TEXT); parts.hasNext(); ) {
-            byte[] part = parts.next();
-            int length = getTextLength(part);
-            output.write(part, 0, length);
-            idCount += IntStream.range(0, length)
-                    .filter(index -> part[index] == '\n')
-                    .count();
-        }
-        return idCount;
+    private long copyTextParts(OutputStream output) {
+        AtomicLong idCount = new AtomicLong();
+        forEachText(toConsumer(text -> {
+            byte[] bytes = text.array();
+            int offset = text.arrayOffset();
+            output.write(bytes, offset, text.limit());
+            idCount.addAndGet(IntStream.range(offset, offset + text.limit())
+                    .filter(index -> bytes[index] == '\n')
+                    .count());
+        }));
+        return idCount.get();
     }
 
     private long writeBitmapsAsText(OutputStream output) throws IOException {
         IdLineWriter writer = new IdLineWriter(output);
-        long idCount = 0;
-        for (Iterator<byte[]> parts = openParts(ExportFormat.ROARING64); parts.hasNext(); ) {
-            for (LongIterator ids = decodeBitmap(parts.next()).getLongIterator(); ids.hasNext(); idCount++) {
+        AtomicLong idCount = new AtomicLong();
+        forEachBitmap(toConsumer(part -> {
+            for (LongIterator ids = part.getLongIterator(); ids.hasNext(); ) {
                 writer.write(ids.next());
             }
-        }
+            idCount.addAndGet(part.getLongCardinality());
+        }));
         writer.flush();
-        return idCount;
+        return idCount.get();
     }
 
-    private Iterator<byte[]> openParts(ExportFormat format) {
-        return repeatIfOutdated(() -> new PartIterator(format));
+    private interface PartWriter<T> {
+        void writePart(T part) throws IOException;
+    }
+
+    private static <T> Consumer<T> toConsumer(PartWriter<T> writer) {
+        return part -> {
+            try {
+                writer.writePart(part);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
+    private void forEachText(Consumer<ByteBuffer> action) {
+        if (!tryFetchParts(
+                ExportFormat.TEXT, body -> action.accept(ByteBuffer.wrap(body, 0, getTextLength(body))), null)) {
+            readStream(ids ->
+                    action.accept(ByteBuffer.wrap((String.join("\n", ids) + "\n").getBytes(StandardCharsets.UTF_8))));
+        }
+    }
+
+    private void readBitmaps(Consumer<Roaring64NavigableMap> action, @Nullable Runnable outputReset) {
+        if (plan.idType() == IdType.STRING) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "the cluster has string IDs, which can be exported only as text");
+        }
+        if (!tryFetchParts(ExportFormat.ROARING64, body -> action.accept(decodeBitmap(body)), outputReset)) {
+            readStream(ids -> action.accept(Roaring64NavigableMap.bitmapOf(
+                    ids.stream().mapToLong(Long::parseLong).toArray())));
+        }
+    }
+
+    /**
+     * Returns false, without any output left, if too many plans were outdated.
+     *
+     * @param outputReset undoes the calls of {@code action}; null if that is impossible
+     */
+    private boolean tryFetchParts(ExportFormat format, Consumer<byte[]> action, @Nullable Runnable outputReset) {
+        while (outdatedPlanCount.get() < MAX_OUTDATED_PLAN_COUNT) {
+            PartIterator parts = null;
+            try {
+                parts = new PartIterator(format);
+                parts.forEachRemaining(action);
+                outdatedPlanCount.set(0);
+                return true;
+            } catch (OrthantException e) {
+                if (e.getCode() != ErrorCode.TAG_INCOMPLETE) {
+                    throw e;
+                }
+                outdatedPlanCount.incrementAndGet();
+                plan = planner.get();
+                if (outputReset != null) {
+                    outputReset.run();
+                } else if (parts != null) {
+                    throw e;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void readStream(Consumer<List<String>> action) {
+        try (BufferedReader reader =
+                new BufferedReader(new InputStreamReader(textStreamOpener.get(), StandardCharsets.UTF_8))) {
+            List<String> ids = new ArrayList<>();
+            for (String line = reader.readLine(); line != null; ) {
+                ids.add(line);
+                line = reader.readLine();
+                if (line == null || ids.size() == IDS_PER_STREAMED_PART) {
+                    action.accept(ids);
+                    ids.clear();
+                }
+            }
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.TRANSPORT, "the export stream failed: " + e.getMessage(), e);
+        }
     }
 
     /** Returns the length of a text part without its end marker. */
@@ -179,19 +271,6 @@ public final class Export {
             throw new OrthantException(ErrorCode.INTERNAL, "the response is not a portable Roaring bitmap", e);
         }
         return part;
-    }
-
-    private <T> T repeatIfOutdated(Supplier<T> reader) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                return reader.get();
-            } catch (OrthantException e) {
-                if (e.getCode() != ErrorCode.TAG_INCOMPLETE || attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw e;
-                }
-                plan = planner.get();
-            }
-        }
     }
 
     private static byte[] awaitPart(CompletableFuture<byte[]> body) {
@@ -226,10 +305,6 @@ public final class Export {
 
         /** Waits for the first part, so that an outdated plan fails before any ID is passed on. */
         PartIterator(ExportFormat format) {
-            if (format == ExportFormat.ROARING64 && fetchedPlan.idType() == IdType.STRING) {
-                throw new OrthantException(
-                        ErrorCode.INVALID_REQUEST, "the cluster has string IDs, which can be exported only as text");
-            }
             this.format = format;
             fillWindow();
             if (!window.isEmpty()) {

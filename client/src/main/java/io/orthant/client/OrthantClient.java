@@ -170,7 +170,12 @@ public final class OrthantClient implements AutoCloseable {
     public Export export(String expression, QueryOptions query) {
         Supplier<ExportPlan> planner = () -> await(scan(
                 "/v1/export/plan", query, ExportPlan.class, json -> json.writeStringField("expression", expression)));
-        Export export = new Export(dispatcher, expression, getTimeout(query), planner);
+        Export export = new Export(
+                dispatcher,
+                expression,
+                getTimeout(query),
+                planner,
+                () -> openExportStream(expression, ExportFormat.TEXT, query));
         await(dispatcher.refreshMembers());
         return export;
     }

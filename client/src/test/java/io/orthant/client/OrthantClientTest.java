@@ -29,6 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -54,6 +55,32 @@ class OrthantClientTest {
     void closeResources() throws Exception {
         for (AutoCloseable resource : resources) {
             resource.close();
+        }
+    }
+
+    @Test
+    void fallsBackToOneStreamIfEveryPlanIsOutdated() throws IOException {
+        String text =
+                IntStream.range(0, 40_000).mapToObj(userId -> userId + "\n").collect(Collectors.joining());
+        for (IdType idType : IdType.values()) {
+            ExportPlan plan =
+                    new ExportPlan(1, List.of(new ExportPlan.Part(0, null, List.of())), null, null, "7", idType);
+            StubNode node = startNode((exchange, body) -> {
+                if (exchange.getRequestURI().getPath().endsWith("plan")) {
+                    StubNode.send(exchange, 200, Json.MAPPER.writeValueAsBytes(plan));
+                } else if (body.contains("version")) {
+                    respond(409, "{\"code\": \"conflict\", \"detail\": \"saved\"}")
+                            .handle(exchange, body);
+                } else {
+                    respond(200, text + "\tend of export\n").handle(exchange, body);
+                }
+            });
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+            long idCount = connect(node).export("a", QueryOptions.DEFAULT).writeTo(output, ExportFormat.TEXT);
+
+            assertThat(idCount).isEqualTo(40_000);
+            assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo(text);
         }
     }
 
