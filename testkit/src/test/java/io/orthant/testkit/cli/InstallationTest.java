@@ -33,6 +33,11 @@ class InstallationTest {
         assertThat(directory.resolve("my programs/completion/orthant.bash"))
                 .content()
                 .contains("breakdown");
+        assertThat(directory.resolve("my programs/CHANGELOG.md")).exists();
+        assertThat(shell.runScript(
+                        "\"$(\"$CHECKOUT/bin/find-jdk\")/bin/jar\" tf 'my programs'/lib/orthant-benchmarks-*"))
+                .contains("benchmarks/load/")
+                .doesNotContain("benchmarks/peers/", "benchmarks/ids/");
         String serverFlags = shell.runScript("""
                 echo -XX:+PrintCommandLineFlags >> 'my programs/lib/server-jvm.options'
                 ORTHANT_SERVER_JAVA_OPTS=-Xmx524288k "$ORTHANT" server --help
