@@ -241,8 +241,16 @@ class ControllerTest {
 
         List<RangeInfo> ranges = cluster.listRanges();
         assertThat(ranges).hasSizeBetween(4, 8);
-        assertThat(countReplicas(ranges)).hasSize(5);
-        assertThat(ranges.stream().map(RangeInfo::leaderNodeId).distinct()).hasSizeGreaterThanOrEqualTo(3);
+        assertThat(countReplicas(ranges).values())
+                .hasSize(5)
+                .allMatch(count -> count <= Math.ceilDiv(3 * ranges.size(), 5));
+        List<Set<String>> groups = ranges.stream()
+                .map(range -> Set.copyOf(range.getVoterNodeIds()))
+                .distinct()
+                .toList();
+        assertThat(ranges.stream().map(RangeInfo::leaderNodeId).distinct())
+                .hasSizeGreaterThanOrEqualTo(3)
+                .hasSameSizeAs(groups);
     }
 
     @Test
