@@ -8,6 +8,9 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.RestoreProtocol;
 import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -118,6 +121,38 @@ final class RestoreRun {
         repeatUntilSuccess(this::sendCounts);
         cluster.checkReplicas();
         emptyCluster();
+        countAcrossRestore();
+        emptyCluster();
+    }
+
+    /** Keeps one range out of a count for a whole restore. Random faults that delay a count so long delay the restore too. */
+    private void countAcrossRestore() {
+        SimulatedNetwork network = cluster.getSimulation().getNetwork();
+        long delayedId = Users.getChunkFirstId(random.nextInt(USER_COUNT));
+        network.setRewriter((_, _, message) -> omitFromCount(message, delayedId));
+        CompletableFuture<?> count = client.sendRequest(
+                        "count across a restore",
+                        core -> core.getQueries().count(Tag.KEPT.name(), RestoreClient.READ_OPTIONS))
+                .thenAccept(response -> checkAnswer(
+                        response.count() == 0 || response.count() == USER_COUNT,
+                        "a count across a restore returned " + response.count()));
+        advanceTime();
+        repeatUntilSuccess(() -> client.sendAttempt(
+                "restore", protocol -> protocol.restoreBackup(backup.createSource(() -> {})).thenApply(_ -> true)));
+        network.setRewriter(null);
+        awaitSuccess(count);
+    }
+
+    private static Record omitFromCount(Record message, long userId) {
+        if (!(message instanceof Message.Call(long callId, long timeoutNanos, Request.Frame frame))
+                || frame.jobs().stream().noneMatch(job -> job.arguments().contains(Tag.KEPT.name()))) {
+            return message;
+        }
+        List<Request.Target> targets = frame.targets().stream()
+                .filter(target -> !target.interval().contains(userId))
+                .toList();
+        return new Message.Call(
+                callId, timeoutNanos, new Request.Frame(frame.jobs(), frame.bounds(), frame.isBulk(), targets));
     }
 
     private void createBackup() {
