@@ -129,10 +129,7 @@ final class BackupWorker {
         executions.put(request.taskId(), execution);
         scheduleExpiry(execution);
         RangeVersion version =
-                request.task() instanceof WriteTask write ? queries.findPinnedVersion(write.pin()) : null;
-        if (version != null) {
-            version.retain();
-        }
+                request.task() instanceof WriteTask write ? queries.takePinnedVersion(write.pin()) : null;
         threads.execute(() -> environment
                 .workers()
                 .getScheduler()

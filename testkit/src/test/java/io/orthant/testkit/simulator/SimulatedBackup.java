@@ -75,7 +75,7 @@ final class SimulatedBackup {
 
     private void readRange(PinnedRange pin) {
         NodeCore core = cluster.getNode(pin.nodeId()).findCore();
-        RangeVersion version = core == null ? null : core.getQueries().findPinnedVersion(pin);
+        RangeVersion version = core == null ? null : core.getQueries().takePinnedVersion(pin);
         if (version == null) {
             throw new OrthantException(ErrorCode.TIMEOUT, pin + " is gone");
         }
@@ -83,6 +83,8 @@ final class SimulatedBackup {
             RangeFile.encodeBatches(version, pin.interval(), batches::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            version.release();
         }
     }
 

@@ -296,9 +296,9 @@ public final class QueryCoordinator {
                         .thenApplyAsync(IdleTimes::of, context.getBulkExecutor()));
     }
 
-    /** Returns a version that is pinned on this node, or null if the pin is gone. Only the event loop may call it. */
-    public @Nullable RangeVersion findPinnedVersion(PinnedRange range) {
-        return pins.findVersion(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
+    /** Unpins a version on this node for the caller to release; null if it is gone. Only the event loop may call it. */
+    public @Nullable RangeVersion takePinnedVersion(PinnedRange range) {
+        return pins.takeVersion(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
     }
 
     static void checkBounds(String name, int value, int minimum, int maximum) {

@@ -118,7 +118,7 @@ class TagVersionsInReadsTest {
                 .hasSize(RANGE_COUNT)
                 .allSatisfy(pin -> assertThat(cluster.getNode(pin.nodeId())
                                 .queries()
-                                .findPinnedVersion(pin)
+                                .takePinnedVersion(pin)
                                 .listTags("", null, 10))
                         .containsExactly("new", "old"));
     }

@@ -22,6 +22,7 @@ public final class QuorumReader {
 
     final EventLoop loop;
     final ClusterView view;
+    final RpcClient rpc;
     final Ticker ticker;
     final FailureDetector detector;
     final HedgePolicy hedgePolicy;
@@ -42,6 +43,7 @@ public final class QuorumReader {
     public QuorumReader(Environment environment, ClusterView view, RpcClient rpc, BooleanSupplier isDirect) {
         this.isDirect = isDirect;
         this.view = view;
+        this.rpc = rpc;
         hedgePolicy = new HedgePolicy(rpc, new ReplicaHedgeRule(rpc.getDetector()), environment.metrics());
         loop = environment.loop();
         ownNodeId = environment.nodeId();

@@ -18,7 +18,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,7 @@ final class Round {
     private final Tiling tiling;
     private final HedgePolicy.Attempts attempts;
     private final List<NodeScores.Work> works = new ArrayList<>();
+    private final Set<String> pinningNodeIds = new LinkedHashSet<>();
     private final Evidence evidence = new Evidence();
     private final Map<Long, RangeRead> readsByRangeId = new HashMap<>();
 
@@ -214,6 +217,9 @@ final class Round {
                     draft.nodeId, draft.evaluationCount, batch.getJobs().size());
             works.add(draft.work);
         }
+        if (hasEvaluator && getPinId() != Job.NO_PIN) {
+            pinningNodeIds.add(draft.nodeId);
+        }
         Request.Frame frame = new Request.Frame(
                 hasEvaluator ? batch.getJobs() : List.of(),
                 batch.getScope().getBounds(),
@@ -334,6 +340,7 @@ final class Round {
                     attempts);
         }
         attempts.cancelAll(status == JobResult.Status.COMPLETE);
+        releaseUnusedPins();
         int valueCount = 0;
         for (Job job : batch.getJobs()) {
             valueCount += job.getValueCount();
@@ -367,6 +374,19 @@ final class Round {
             operandOffset += job.operandCount();
         }
         batch.complete(results);
+    }
+
+    /** A job with a pin has a round of its own. */
+    private long getPinId() {
+        return batch.getJobs().getFirst().pinId();
+    }
+
+    /** The caller learns only of accepted evaluations. Until any other pin expired, updates would copy all that it holds. */
+    private void releaseUnusedPins() {
+        if (!pinningNodeIds.isEmpty()) {
+            tiling.getTiles().forEach(tile -> pinningNodeIds.remove(tile.nodeId()));
+            pinningNodeIds.forEach(nodeId -> reader.rpc.releasePin(nodeId, getPinId()));
+        }
     }
 
     private static List<Tile> selectValues(List<Tile> tiles, int offset, int valueCount) {

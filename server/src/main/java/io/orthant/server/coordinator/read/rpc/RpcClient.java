@@ -126,6 +126,11 @@ public final class RpcClient {
         });
     }
 
+    /** It arrives after the cancellation of any earlier call to the node. */
+    public void releasePin(String nodeId, long pinId) {
+        transport.send(nodeId, Transport.Lane.INTERACTIVE, new Message.ReleasePin(pinId));
+    }
+
     public Ticker getTicker() {
         return ticker;
     }

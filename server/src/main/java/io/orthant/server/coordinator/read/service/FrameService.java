@@ -145,6 +145,12 @@ public final class FrameService {
             slot.complete(null);
             return;
         }
+        if (slot.work().isAbandoned()) {
+            // The coordinator may have released the pin already.
+            slot.work().getAccount().execute(view.data()::release);
+            slot.complete(null);
+            return;
+        }
         startEvaluation(frame, slot, replica, view, ViewSource.ofExact(view));
         IdInterval interval = view.descriptor().interval().intersect(frame.bounds());
         pins.pinVersion(frame.jobs().getFirst().pinId(), new PinnedVersion(interval, view.appliedIndex()), view.data());

@@ -47,6 +47,7 @@ public final class PinTable {
     }
 
     public void start(Transport transport) {
+        environment.metrics().gauge("orthant.read.pinned.versions", this, table -> table.versionCount);
         transport.register(Message.RenewPin.class, (_, message) -> renewPin(message.pinId()));
         transport.register(Message.ReleasePin.class, (_, message) -> releasePin(message.pinId()));
         loop.repeat(CHECK_PERIOD_NANOS, () -> {
@@ -74,9 +75,19 @@ public final class PinTable {
     }
 
     /** The caller must retain the version to use it after the current task of the event loop. */
-    public @Nullable RangeVersion findVersion(long pinId, PinnedVersion key) {
+    @Nullable RangeVersion findVersion(long pinId, PinnedVersion key) {
         Pin pin = renewPin(pinId);
         return pin == null ? null : pin.versions.get(key);
+    }
+
+    /** Removes a version from its pin, and returns it for the caller to release. */
+    public @Nullable RangeVersion takeVersion(long pinId, PinnedVersion key) {
+        Pin pin = renewPin(pinId);
+        RangeVersion version = pin == null ? null : pin.versions.remove(key);
+        if (version != null) {
+            versionCount--;
+        }
+        return version;
     }
 
     private @Nullable Pin renewPin(long pinId) {
