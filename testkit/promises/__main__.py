@@ -1,6 +1,7 @@
 """Checks Orthant's documented promises from outside. Exits with 1 on a violation; see docs/fault-testing.md."""
 
 import argparse
+import gzip
 import secrets
 import sys
 import time
@@ -9,21 +10,30 @@ from pathlib import Path
 
 from api_statements import ApiCheck
 from backups import BackupClient, check_backups
-from checker import check_history, find_missing_checks
+from checker import check_history, find_missing_checks, list_required_checks
 from cluster import Cluster, ClusterLauncher, wait_for_recovery
 from faults import FaultInjector
 from history import CELLS, Fault
 from isolation import IsolationCheck, request_outage
+from population_checker import check_population
 from split_races import race_with_splits
 from staged_races import StagedRaces
 from token_changes import TokenCheck
 from transport import send_request
+from user_ids import INTEGER_KINDS
 from workload import Workload
 from writers import Session
 
 MAX_PRINTED_VIOLATIONS_PER_PROMISE = 8
 # One client each, so that some backups overlap.
 BACKUP_PAUSES_SECONDS = (4, 5)
+
+
+def parse_id_kinds(text: str) -> tuple[str, ...]:
+    kinds = tuple(dict.fromkeys(text.split(",")))
+    if kinds != ("string",) and not set(kinds) <= set(INTEGER_KINDS):
+        raise argparse.ArgumentTypeError(f"expected string, or some of {','.join(INTEGER_KINDS)}, but got {text!r}")
+    return kinds
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,6 +43,9 @@ def parse_arguments() -> argparse.Namespace:
     target.add_argument("--url", help="comma-separated URLs of a disposable cluster without TLS; injects no faults")
     parser.add_argument("--work-dir", type=Path, required=True, help="a new directory for logs and history.jsonl")
     parser.add_argument("--duration", type=float, default=180, help="seconds of load (default: %(default)s)")
+    parser.add_argument(
+        "--ids", type=parse_id_kinds, default=INTEGER_KINDS, help="string, or some of dense,snowflake,hashed (default)"
+    )
     parser.add_argument("--nodes", type=int, default=5, help="at least 3 (default: %(default)s)")
     parser.add_argument("--faults", type=lambda text: text.split(","), help="comma-separated names (default: all)")
     parser.add_argument("--tmpfs", action="store_true", help="mount a tmpfs per node, for full_disk; needs root")
@@ -41,8 +54,9 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Cluster | None) -> list[int]:
-    """Returns the first ID of each range at the end."""
+    """Returns the first ID of each range after the last read of the workload."""
     session = workload.session
+    range_bounds = []
     print("clients started", flush=True)
     with session.history.record_timeout():
         if cluster:
@@ -54,11 +68,18 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Clu
             wait_for_recovery(session.urls)
         workload.stop_clients()
         workload.read_final_state()
-        ApiCheck(session).check_statements()
-        if cluster:
-            StagedRaces(cluster, session).run_races()
-        race_with_splits(session)
+        range_bounds = list_range_bounds(session)
+        if "dense" in session.id_kinds:
+            ApiCheck(session).check_statements()
+            if cluster:
+                StagedRaces(cluster, session).run_races()
+        for kind in session.id_kinds:
+            race_with_splits(session, kind)
     workload.stop_clients()
+    return range_bounds or list_range_bounds(session)
+
+
+def list_range_bounds(session: Session) -> list[int]:
     # The controller's listing may lag, so the bounds of all nodes are combined.
     listings = (send_request(url, "/v1/ranges") for url in session.urls)
     ranges = [entry for listing in listings if listing.status == 200 for entry in listing.parse_json()["ranges"]]
@@ -67,7 +88,7 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Clu
 
 def check_local_clusters(arguments: argparse.Namespace, session: Session) -> list[int]:
     """Runs the workload with backups, then the restores and the token changes. Returns as run_workload does."""
-    launcher = ClusterLauncher(arguments.program, arguments.work_dir.resolve(), arguments.base_port)
+    launcher = ClusterLauncher(arguments.program, arguments.work_dir.resolve(), arguments.base_port, session.id_type)
     backup_client = BackupClient(session)
     with launcher.start_cluster(arguments.nodes, uses_tmpfs=arguments.tmpfs) as cluster:
         session.urls = [node.url for node in cluster.nodes]
@@ -77,11 +98,12 @@ def check_local_clusters(arguments: argparse.Namespace, session: Session) -> lis
             workload.start_loop(backup_client.take_backup, pause_seconds)
         range_bounds = run_workload(arguments, workload, cluster)
     check_backups(session, backup_client.backups, launcher)
-    with session.history.record_timeout(), launcher.start_cluster(arguments.nodes, is_secure=True) as cluster:
-        token_session = Session([node.url for node in cluster.nodes], session.prefix, session.history)
-        token_check = TokenCheck(token_session, cluster)
-        token_check.check_missed_revocations()
-        token_check.check_tokens(arguments.duration / 4)
+    if "dense" in session.id_kinds:
+        with session.history.record_timeout(), launcher.start_cluster(arguments.nodes, is_secure=True) as cluster:
+            token_session = Session([node.url for node in cluster.nodes], session.prefix, history=session.history)
+            token_check = TokenCheck(token_session, cluster)
+            token_check.check_missed_revocations()
+            token_check.check_tokens(arguments.duration / 4)
     return range_bounds
 
 
@@ -89,12 +111,18 @@ def print_report(session: Session, range_bounds: list[int], is_local: bool) -> b
     """Returns whether all promises held."""
     history = session.history
     check_counts, violations = check_history(history.events, range_bounds)
-    violations += find_missing_checks(check_counts, is_local)
+    for population in session.populations:
+        population_counts, population_violations = check_population(population, range_bounds)
+        check_counts += population_counts
+        violations += population_violations
+    required_checks = list_required_checks(session.id_kinds, is_local)
+    violations += find_missing_checks(check_counts + history.coverage_counts, required_checks)
     for operation in sorted({operation for operation, _ in history.status_counts}):
         statuses = {status: count for (name, status), count in history.status_counts.items() if name == operation}
         print(f"{operation:20} responses by status: {dict(sorted(statuses.items()))}")
     print("faults:", dict(Counter(event.name for event in history.events if isinstance(event, Fault))))
-    print("checks:", dict(check_counts))
+    print("operations:", dict(sorted(history.coverage_counts.items())))
+    print("checks:", dict(sorted(check_counts.items())))
     printed_counts: Counter[str] = Counter()
     for violation in violations:
         promise = violation.partition(" at ")[0]
@@ -110,7 +138,7 @@ def main() -> int:
     arguments.work_dir.mkdir(parents=True)
     # The proxies share the interpreter with the clients; the default of 5 ms would delay every message between nodes.
     sys.setswitchinterval(0.0005)
-    session = Session([], f"check-{secrets.token_hex(3)}/")
+    session = Session([], f"check-{secrets.token_hex(3)}/", arguments.ids)
     try:
         if arguments.url:
             session.urls = arguments.url.split(",")
@@ -121,6 +149,9 @@ def main() -> int:
             range_bounds = check_local_clusters(arguments, session)
     finally:
         session.history.write_file(arguments.work_dir / "history.jsonl")
+        with gzip.open(arguments.work_dir / "populations.jsonl.gz", "wt", compresslevel=1) as file:
+            for population in session.populations:
+                population.write_history(file)
     return 0 if print_report(session, range_bounds, is_local=not arguments.url) else 1
 
 

@@ -11,9 +11,9 @@ from itertools import count, cycle, product
 
 from cluster import Cluster, ClusterLauncher, Node
 from history import classify_outcomes
-from readers import Reader
 from roaring import CHUNK_SIZE
 from transport import Response, send_and_disconnect, send_request, send_until_success, wait_until
+from workload import read_everything, read_suppressed_users
 from writers import ALL_SLOTS, Session, list_slot_ids
 
 RESTORE_PATH = "/v1/admin/restore"
@@ -88,9 +88,10 @@ class RestoreCheck:
             thread.join()
         query = {"expression": self.new_tag, "allow_unknown_tags": True, "limit": CHUNK_SIZE}
         response = send_until_success(second.url, "/v1/users", query)
-        user_ids = set(response.parse_json()["user_ids"])
+        user_ids = set(map(int, response.parse_json()["user_ids"]))
         wrong_ids = sorted((self.acknowledged_ids - user_ids) | (self.rejected_ids & user_ids))
         self.history.record_comparison("restore", "lost or rejected writes", response, wrong_ids, [])
+        read_suppressed_users(self.session, second.url, (self.backup.start_time, self.backup.end_time))
 
     def start_restore(self, node: Node) -> None:
         self.executor.submit(send_request, node.url, RESTORE_PATH, self.body)
@@ -148,7 +149,7 @@ class RestoreCheck:
             response = self.session.send_to_any_node("/v1/updates", {"updates": [update], "timeout_ms": 300})
             if self.history.record_response("write in a restore", response):
                 self.acknowledged_ids.add(user_id)
-            elif classify_outcomes(response, [user_id]) == ["rejected"]:
+            elif classify_outcomes(response, [self.session.locate_user(user_id)]) == ["rejected"]:
                 self.rejected_ids.add(user_id)
 
     def count_restored_users(self, url: str) -> Response:
@@ -166,7 +167,7 @@ class RestoreCheck:
 
     def check_content(self, node: Node) -> None:
         """The checker judges these reads as if they had run on the first cluster during the backup."""
-        Reader(self.session, (self.backup.start_time, self.backup.end_time)).read_everything(node.url)
+        read_everything(self.session, node.url, (self.backup.start_time, self.backup.end_time))
         response = self.count_restored_users(node.url)
         user_count = response.parse_json().get("count")
         self.history.record_comparison("backup", "known users", response, user_count, self.backup.user_count)

@@ -10,21 +10,36 @@ from history import CELLS, SLOT_COUNT, WHOLE_TAG_REGISTERS, Comparison, Event, R
 
 # A run without one of these says nothing about that promise, so it fails.
 REQUIRED_CHECKS = (
-    "register reads",
-    "ledger reads",
-    "whole tags",
     "one version per range",
-    "random expressions",
-    "no double counting",
-    "splits",
-    "safe retries",
+    "write results",
     "service with a majority",
     "refusal without a majority",
     "no partial answer",
+)
+REQUIRED_DENSE_CHECKS = (
+    "register reads",
+    "ledger reads",
+    "whole tags",
+    "random expressions",
+    "no double counting",
+    "safe retries",
     "API statements",
 )
-# These need clusters that the check starts itself.
-LOCAL_CHECKS = ("backup", "restore", "revocation")
+REQUIRED_OPERATIONS_PER_ID_KIND = (
+    *("update", "delete", "suppress", "unsuppress", "import", "replace", "replace a column", "save"),
+    *("drop by tag", "drop by tags", "drop by prefix", "retention", "read after an expiry", "splits"),
+    *(
+        "count",
+        "counts",
+        "overlap",
+        "breakdown",
+        "tag listing",
+        "page",
+        "export",
+        "export in parts",
+        "suppressed users",
+    ),
+)
 
 
 def compute_suffix_minima(times: list[float]) -> list[float]:
@@ -146,6 +161,14 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
     return check_counts, violations
 
 
-def find_missing_checks(check_counts: Counter[str], is_local: bool = False) -> list[str]:
-    kinds = REQUIRED_CHECKS + (LOCAL_CHECKS if is_local else ())
+def list_required_checks(id_kinds: tuple[str, ...], is_local: bool) -> list[str]:
+    """Backups and tokens need clusters that the check starts itself."""
+    operations = [*REQUIRED_OPERATIONS_PER_ID_KIND, *["backup"] * is_local]
+    kinds = [*REQUIRED_CHECKS, *["backup", "restore"] * is_local]
+    if "dense" in id_kinds:
+        kinds += [*REQUIRED_DENSE_CHECKS, *["revocation"] * is_local]
+    return kinds + [f"{id_kind} IDs: {operation}" for id_kind in id_kinds for operation in operations]
+
+
+def find_missing_checks(check_counts: Counter[str], kinds: list[str]) -> list[str]:
     return [f"the run made no check of the kind {kind!r}" for kind in kinds if not check_counts[kind]]

@@ -83,13 +83,15 @@ class Cluster:
             node.command += ["--security-dir", str(directory / "127.0.0.1")]
             credentials_by_url[node.url] = Credentials(tls_context, (directory / "admin-token").read_text().strip())
 
-    def start_nodes(self) -> None:
+    def start_nodes(self, id_type: str) -> None:
         for node in self.nodes:
             node.volume.mkdir()
             if self.uses_tmpfs:
                 subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={TMPFS_MIB}m", "tmpfs", node.volume], check=True)
             node.start_process()
-        send_until_success(self.nodes[0].url, "/v1/admin/init", {"node_count": len(self.nodes)}, 180)
+        send_until_success(
+            self.nodes[0].url, "/v1/admin/init", {"node_count": len(self.nodes), "id_type": id_type}, 180
+        )
         self.wait_for_recovery()
 
     def stop_nodes(self) -> None:
@@ -110,6 +112,7 @@ class ClusterLauncher:
     program: Path
     work_directory: Path
     next_port: int
+    id_type: str
 
     @contextmanager
     def start_cluster(self, node_count: int, uses_tmpfs: bool = False, is_secure: bool = False) -> Iterator[Cluster]:
@@ -124,7 +127,7 @@ class ClusterLauncher:
         if is_secure:
             cluster.enable_security()
         try:
-            cluster.start_nodes()
+            cluster.start_nodes(self.id_type)
             yield cluster
         finally:
             cluster.stop_nodes()

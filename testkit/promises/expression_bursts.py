@@ -8,11 +8,11 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
-from itertools import pairwise
 from typing import NamedTuple
 
 from history import PROBE_OFFSET
-from roaring import CHUNK_SIZE, encode_roaring64
+from population import select_at_least
+from roaring import CHUNK_SIZE, encode_roaring64, pack_bits
 from transport import send_request, send_until_success
 from writers import Session
 
@@ -32,13 +32,6 @@ class Query(NamedTuple):
     path: str
     body: dict[str, object]
     members: int
-
-
-def pack_bits(offsets: list[int]) -> int:
-    content = bytearray(max(offsets, default=0) // 8 + 1)
-    for offset in offsets:
-        content[offset // 8] |= 1 << offset % 8
-    return int.from_bytes(content, "little")
 
 
 def generate_chunk(density: int) -> int:
@@ -116,11 +109,8 @@ class BurstClient:
             texts, sets = [text for text, _ in operands], [members for _, members in operands]
             keyword = random.choice(("AND", "AND", "OR", "OR", "XOR", "AT_LEAST"))
             if keyword == "AT_LEAST":
-                # Element k holds the users in at least k operands.
-                levels = [self.known_users] + [0] * random.randint(1, 3)
-                for members in sets:
-                    levels[1:] = [upper | lower & members for lower, upper in pairwise(levels)]
-                text, members = f"AT_LEAST({len(levels) - 1}, {', '.join(texts)})", levels[-1]
+                min_count = random.randint(1, 3)
+                text, members = f"AT_LEAST({min_count}, {', '.join(texts)})", select_at_least(min_count, sets)
             else:
                 combine = {"AND": operator.and_, "OR": operator.or_, "XOR": operator.xor}[keyword]
                 text, members = "(" + f" {keyword} ".join(texts) + ")", reduce(combine, sets)

@@ -101,6 +101,7 @@ Event = WriteAttempt | Read | Comparison | Failure | Fault
 class History:
     events: list[Event] = field(default_factory=list)
     status_counts: Counter[tuple[str, int]] = field(default_factory=Counter)
+    coverage_counts: Counter[str] = field(default_factory=Counter)
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     def record_response(self, operation: str, response: Response, other_statuses: tuple[int, ...] = ()) -> bool:
@@ -112,6 +113,11 @@ class History:
             if response.status not in FAULT_STATUSES + other_statuses:
                 self.record_comparison("errors", operation, response, response.status, 200)
         return response.status == 200
+
+    def record_coverage(self, kind: str) -> None:
+        """Counts an operation whose effect the reads check."""
+        with self.lock:
+            self.coverage_counts[kind] += 1
 
     def record_comparison(
         self, promise: str, description: str, response: Response, actual: object, expected: object
@@ -133,17 +139,26 @@ class History:
                 print(json.dumps({"type": type(event).__name__, **dataclasses.asdict(event)}), file=file)
 
 
+def list_failed_ranges(response: Response) -> list[tuple[int, int | None, Outcome]]:
+    """Returns the ID intervals in which a write's response does not claim that it is durable."""
+    if response.status in (200, 429):
+        return [] if response.status == 200 else [(0, None, "rejected")]
+    if response.status not in (503, 504) or not (failed_ranges := response.parse_json().get("failed_ranges")):
+        return [(0, None, "unknown")]
+    return [
+        (failed["from_id"], failed.get("to_id"), "rejected" if failed["outcome"] == "rejected" else "unknown")
+        for failed in failed_ranges
+    ]
+
+
 def classify_outcomes(response: Response, cells: list[int] = CELLS) -> list[Outcome]:
     """Returns what a write's response claims for each cell."""
-    if response.status in (200, 429):
-        return ["durable" if response.status == 200 else "rejected"] * len(cells)
-    if response.status not in (503, 504) or not (failed_ranges := response.parse_json().get("failed_ranges")):
-        return ["unknown"] * len(cells)
+    failed_ranges = list_failed_ranges(response)
 
     def find_outcome(cell: int) -> Outcome:
-        for failed in failed_ranges:
-            if failed["from_id"] <= cell and (failed.get("to_id") is None or cell < failed["to_id"]):
-                return "rejected" if failed["outcome"] == "rejected" else "unknown"
+        for from_id, to_id, outcome in failed_ranges:
+            if from_id <= cell and (to_id is None or cell < to_id):
+                return outcome
         return "durable"
 
     return [find_outcome(cell) for cell in cells]

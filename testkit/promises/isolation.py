@@ -2,6 +2,7 @@
 
 import random
 import time
+from bisect import bisect_left
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
@@ -15,6 +16,7 @@ from writers import Session
 # Longer than an election, and than the 3 s after which a node is reported down.
 FAULT_SECONDS = 4
 OPERATOR_TIMEOUT_SECONDS = 180
+STRING_PROBE_COUNT = 20_000
 
 Range = dict[str, Any]
 # Keeps the nodes with the given URLs stopped inside its context.
@@ -49,6 +51,7 @@ class IsolationCheck:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.history = session.history
+        self.string_probes = sorted((session.locate_user(user_id), user_id) for user_id in range(STRING_PROBE_COUNT))
 
     def probe_outage(self, outage: Outage) -> None:
         """The caller must have stopped the manual splits and moves."""
@@ -82,12 +85,11 @@ class IsolationCheck:
     def probe_range(self, url: str, entry: Range, has_majority: bool) -> None:
         prefix = self.session.prefix
         interval = {"from_id": entry["from_id"], "to_id": entry["to_id"]}
-        update = {"op": "add", "tag": prefix + "probe", "user_ids": [entry["from_id"] + PROBE_OFFSET]}
-        requests: dict[str, dict[str, object]] = {
-            # Not every range knows the tag, so some must ask ranges that may be down.
-            "/v1/count": {"expression": prefix + "constant:0", **interval},
-            "/v1/updates": {"updates": [update]},
-        }
+        # Not every range knows the tag, so some must ask ranges that may be down.
+        tag = prefix + ("constant:0" if "dense" in self.session.id_kinds else "slot:0")
+        requests: dict[str, dict[str, object]] = {"/v1/count": {"expression": tag, **interval}}
+        if user_ids := self.find_probe_ids(entry):
+            requests["/v1/updates"] = {"updates": [{"op": "add", "tag": prefix + "probe", "user_ids": user_ids}]}
         for path, body in requests.items():
             response = send_request(url, path, body)
             problem = response.parse_json() if response.status == 503 else {}
@@ -97,13 +99,22 @@ class IsolationCheck:
             description = f"{path} in range {entry['range_id']} on {entry['replicas']}"
             self.history.record_comparison(promise, description, response, actual, expected)
 
+    def find_probe_ids(self, entry: Range) -> list[int]:
+        """Returns one ID of the range, or none if the range is too narrow to find a string in it."""
+        if self.session.id_type == "integer":
+            return [entry["from_id"] + PROBE_OFFSET]
+        start_index = bisect_left(self.string_probes, (entry["from_id"], 0))
+        probes = self.string_probes[start_index : start_index + 1]
+        return [user_id for position, user_id in probes if position < (entry["to_id"] or 2**63)]
+
     def list_queries(self) -> list[tuple[str, object]]:
         """Returns the path and body of a query of all ranges, for each query endpoint."""
         tag = self.session.prefix + "slot:0"
+        formats = ["text"] if self.session.id_type == "string" else ["text", "roaring64"]
         return [
             *((path, {"expression": tag}) for path in ("/v1/count", "/v1/breakdown", "/v1/users", "/v1/export/plan")),
             *((path, {"expressions": [tag]}) for path in ("/v1/counts", "/v1/overlap")),
-            *(("/v1/export", {"expression": tag, "format": name}) for name in ("text", "roaring64")),
+            *(("/v1/export", {"expression": tag, "format": name}) for name in formats),
             (f"/v1/tags?prefix={tag}", None),
         ]
 

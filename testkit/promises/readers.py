@@ -28,7 +28,7 @@ class Reader:
         path = f"/v1/import?format=roaring64&timeout_ms=10000&tag={self.session.prefix}constant:{index}"
         return path, encode_roaring64(self.session.constants[index])
 
-    def load_constants(self) -> None:
+    def load_slots(self) -> None:
         url = self.session.urls[0]
         updates = [
             {"op": "add", "tag": f"{self.session.prefix}slot:{slot}", "user_ids": list_slot_ids(1 << slot)}
@@ -36,8 +36,10 @@ class Reader:
         ]
         send_until_success(url, "/v1/updates", {"updates": updates})
         send_until_success(url, "/v1/users/delete", {"user_ids": list_slot_ids(ALL_SLOTS, DELETED_SLOT_OFFSET)})
+
+    def load_constants(self) -> None:
         for index in range(len(self.session.constants)):
-            send_until_success(url, *self.build_constant_import(index))
+            send_until_success(self.session.urls[0], *self.build_constant_import(index))
 
     def reload_constant(self) -> None:
         """Replaces a tag by its own members, which no reader may notice."""

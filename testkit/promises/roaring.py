@@ -1,5 +1,6 @@
 """The portable formats of RoaringFormatSpec, over a mapping from chunk index to a 65,536-bit integer."""
 
+import re
 import struct
 from collections import defaultdict
 from collections.abc import Iterable
@@ -14,15 +15,26 @@ COOKIE_WITH_RUNS = 12347
 Chunks = dict[int, int]
 
 
+def pack_bits(offsets: list[int]) -> int:
+    content = bytearray(max(offsets, default=0) // 8 + 1)
+    for offset in offsets:
+        content[offset // 8] |= 1 << offset % 8
+    return int.from_bytes(content, "little")
+
+
 def group_ids(user_ids: Iterable[int]) -> Chunks:
-    bitsets: dict[int, bytearray] = defaultdict(lambda: bytearray(BITSET_BYTES))
+    offsets: dict[int, list[int]] = defaultdict(list)
     for user_id in user_ids:
-        bitsets[user_id >> 16][(user_id & 0xFFFF) >> 3] |= 1 << (user_id & 7)
-    return {index: int.from_bytes(bitset, "little") for index, bitset in bitsets.items()}
+        offsets[user_id >> 16].append(user_id & 0xFFFF)
+    # Sparse IDs have a chunk each, for which a shift is much faster.
+    return {index: 1 << each[0] if len(each) == 1 else pack_bits(each) for index, each in offsets.items()}
 
 
 def list_bits(bits: int) -> list[int]:
-    return [index for index, digit in enumerate(reversed(f"{bits:b}")) if digit == "1"]
+    last_index = bits.bit_length() - 1
+    if bits and bits == 1 << last_index:
+        return [last_index]
+    return [match.start() for match in re.finditer("1", f"{bits:b}"[::-1])]
 
 
 def encode_roaring32(chunks: Chunks) -> bytes:

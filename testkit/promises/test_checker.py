@@ -4,7 +4,7 @@ import unittest
 from collections import Counter
 from dataclasses import replace
 
-from checker import REQUIRED_CHECKS, check_history, find_missing_checks
+from checker import check_history, find_missing_checks, list_required_checks
 from history import CELLS, SLOT_COUNT, Event, Outcome, Read, WriteAttempt, encode_version
 
 
@@ -66,7 +66,8 @@ class CheckerTest(unittest.TestCase):
             assert find_broken_promises(build_write(2, 10, "rejected"), read) == expected
 
     def test_rejects_a_run_that_never_lost_a_majority(self) -> None:
-        check_counts = Counter(REQUIRED_CHECKS)
-        assert not find_missing_checks(check_counts)
+        kinds = list_required_checks(("string",), is_local=False)
+        check_counts = Counter(kinds)
+        assert not find_missing_checks(check_counts, kinds)
         del check_counts["refusal without a majority"]
-        assert len(find_missing_checks(check_counts)) == 1
+        assert len(find_missing_checks(check_counts, kinds)) == 1

@@ -7,12 +7,21 @@ from functools import partial
 
 from expression_bursts import BurstClient
 from history import CELLS, DENSE_CHUNK_COUNT, MAX_VERSION
+from population import Population
+from population_reader import PopulationReader
+from population_writer import PopulationWriter
 from readers import REGISTER_ENDPOINTS, Reader
+from retention import RetentionClient
 from roaring import CHUNK_SIZE
+from transport import send_until_success
+from user_ids import generate_populations
 from writers import WRITER_TYPES, RegisterWriter, Session
 
 # Enough readers that some keep running while others wait for a paused node.
 READER_COUNT = 10
+READERS_PER_POPULATION = 3
+MAX_POPULATION_COUNT = 3
+INITIAL_SPLIT_COUNT = 3
 
 
 class Workload:
@@ -20,10 +29,34 @@ class Workload:
         self.session = session
         self.reader = Reader(session)
         self.threads: list[threading.Thread] = []
+        self.retention_clients: list[RetentionClient] = []
         # Held by a fault that needs to know where the replicas are.
         self.placement_lock = threading.Lock()
 
     def start_clients(self) -> None:
+        self.reader.load_slots()
+        if "dense" in self.session.id_kinds:
+            self.start_register_clients()
+        for kind in self.session.id_kinds:
+            self.start_population_clients(kind)
+        self.start_loop(self.change_placement, 0.7)
+
+    def start_population_clients(self, kind: str) -> None:
+        expiring_ids, *id_lists = generate_populations(kind, 1 + MAX_POPULATION_COUNT // len(self.session.id_kinds))
+        retention_client = RetentionClient(self.session, kind, expiring_ids)
+        retention_client.set_rules()
+        self.retention_clients.append(retention_client)
+        self.start_loop(retention_client.write_and_read, 0.2)
+        for index, user_ids in enumerate(id_lists):
+            population = Population(kind, f"{self.session.prefix}{kind}-{index}/", user_ids)
+            self.session.populations.append(population)
+            for _ in range(INITIAL_SPLIT_COUNT):
+                send_until_success(self.session.urls[0], "/v1/admin/split", {"at_id": population.draw_split_point()})
+            self.start_loop(PopulationWriter(self.session, population).write_anything, 0.02)
+            for _ in range(READERS_PER_POPULATION):
+                self.start_loop(PopulationReader(self.session, population).read_anything, 0.05)
+
+    def start_register_clients(self) -> None:
         self.reader.load_constants()
         burst_client = BurstClient(self.session)
         burst_client.load_tags()
@@ -34,7 +67,6 @@ class Workload:
         for _ in range(READER_COUNT):
             self.start_loop(self.read_anything, 0.03)
         self.start_loop(self.reader.reload_constant, 1)
-        self.start_loop(self.change_placement, 0.7)
 
     def start_loop(self, action: Callable[[], None], pause_seconds: float) -> None:
         self.threads.append(self.session.start_loop(action, pause_seconds))
@@ -73,7 +105,10 @@ class Workload:
                 body["from_node"] = random.choice(selected["replicas"])
             else:
                 path = "/v1/admin/split"
-                body["at_id"] = random.choice((random.randrange(DENSE_CHUNK_COUNT) * CHUNK_SIZE, random.choice(CELLS)))
+                split_points = [random.choice(self.session.populations).draw_split_point()]
+                if "dense" in self.session.id_kinds:
+                    split_points += [random.randrange(DENSE_CHUNK_COUNT) * CHUNK_SIZE, random.choice(CELLS)]
+                body["at_id"] = random.choice(split_points)
             # The listing may be out of date by now, which makes a move invalid.
             self.session.history.record_response(path, self.session.send_to_any_node(path, body), (400, 409))
 
@@ -84,4 +119,19 @@ class Workload:
 
     def read_final_state(self) -> None:
         for url in self.session.urls:
-            self.reader.read_everything(url)
+            read_everything(self.session, url)
+        read_suppressed_users(self.session, self.session.urls[0])
+        for client in self.retention_clients:
+            client.wait_for_expiry()
+
+
+def read_everything(session: Session, url: str, backup_times: tuple[float, float] | None = None) -> None:
+    if "dense" in session.id_kinds:
+        Reader(session, backup_times).read_everything(url)
+    for population in session.populations:
+        PopulationReader(session, population, backup_times).read_everything(url)
+
+
+def read_suppressed_users(session: Session, url: str, backup_times: tuple[float, float] | None = None) -> None:
+    for population in session.populations:
+        PopulationReader(session, population, backup_times).read_suppressed_users(url)

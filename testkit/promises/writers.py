@@ -23,8 +23,10 @@ from history import (
     classify_outcomes,
     encode_version,
 )
+from population import Population
 from roaring import CHUNK_SIZE, Chunks, encode_roaring64, group_ids, list_bits
 from transport import Response, send_and_disconnect, send_request
+from user_ids import compute_position
 
 ALL_SLOTS = 2**SLOT_COUNT - 1
 # The short timeouts expire while a write is in progress, which produces unknown outcomes without any fault.
@@ -45,12 +47,22 @@ class Session:
 
     urls: list[str]
     prefix: str
+    id_kinds: tuple[str, ...] = ("dense",)
+    populations: list[Population] = field(default_factory=list)
     history: History = field(default_factory=History)
     stop_event: threading.Event = field(default_factory=threading.Event)
     constants: list[Chunks] = field(default_factory=draw_constants)
     versions_by_register: dict[str, Iterator[int]] = field(default_factory=lambda: defaultdict(lambda: count(1)))
     # The start and end times of the acknowledged saves of the register "shared" as the tag "copy".
     copy_times: list[tuple[float, float]] = field(default_factory=lambda: [(0, 0)])
+
+    @property
+    def id_type(self) -> str:
+        return "string" if "string" in self.id_kinds else "integer"
+
+    def locate_user(self, user_id: int) -> int:
+        """Returns the position of a JSON integer, which stands for its decimal text in a cluster of string IDs."""
+        return compute_position(str(user_id) if self.id_type == "string" else user_id)
 
     def send_to_any_node(self, path: str, body: object = None) -> Response:
         return send_request(random.choice(self.urls), path, body)

@@ -235,7 +235,7 @@ public final class Node implements AutoCloseable {
         Stream.of(
                         addResource(new JvmGcMetrics()),
                         new JvmMemoryMetrics(),
- new ProcessMemoryMetrics(),
+                        new ProcessMemoryMetrics(),
                         new JvmThreadMetrics(),
                         new ProcessorMetrics(),
                         new UptimeMetrics(),

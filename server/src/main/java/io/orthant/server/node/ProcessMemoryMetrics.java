@@ -15,7 +15,8 @@ final class ProcessMemoryMetrics implements MeterBinder {
 
     @Override
     public void bindTo(MeterRegistry metrics) {
-        Gauge.builder("process.resident.memory.bytes", ProcessMemoryMetrics::readResidentBytes).register(metrics);
+        Gauge.builder("process.resident.memory.bytes", ProcessMemoryMetrics::readResidentBytes)
+                .register(metrics);
     }
 
     /** Returns NaN on a system without {@code /proc}. */

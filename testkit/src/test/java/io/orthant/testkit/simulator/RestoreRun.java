@@ -7,9 +7,9 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.RestoreProtocol;
-import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;
@@ -138,7 +138,9 @@ final class RestoreRun {
                         "a count across a restore returned " + response.count()));
         advanceTime();
         repeatUntilSuccess(() -> client.sendAttempt(
-                "restore", protocol -> protocol.restoreBackup(backup.createSource(() -> {})).thenApply(_ -> true)));
+                "restore",
+                protocol ->
+                        protocol.restoreBackup(backup.createSource(() -> {})).thenApply(_ -> true)));
         network.setRewriter(null);
         awaitSuccess(count);
     }

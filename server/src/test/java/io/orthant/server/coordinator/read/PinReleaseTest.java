@@ -23,8 +23,10 @@ class PinReleaseTest {
 
     @Test
     void aHedgedEvaluatorReleasesItsPin() {
-        simulation.getNetwork().setInterceptor(
-                (sender, _, message) -> sender.equals("n1") && message instanceof Message ? Interceptor.DROP : 0);
+        simulation
+                .getNetwork()
+                .setInterceptor((sender, _, message) ->
+                        sender.equals("n1") && message instanceof Message ? Interceptor.DROP : 0);
         simulation.awaitResult(startListing());
         assertNothingIsPinned();
     }
@@ -44,7 +46,10 @@ class PinReleaseTest {
     void aBackupTakesEachVersionOutOfItsPin() {
         List<PinnedRange> ranges = simulation.awaitResult(queries.pinRanges(EVERYWHERE));
         assertThat(countPinnedVersions()).isEqualTo(RANGE_COUNT);
-        ranges.forEach(range -> cluster.getNode(range.nodeId()).queries().takePinnedVersion(range).release());
+        ranges.forEach(range -> cluster.getNode(range.nodeId())
+                .queries()
+                .takePinnedVersion(range)
+                .release());
         assertNothingIsPinned();
     }
 
@@ -60,7 +65,8 @@ class PinReleaseTest {
     private double countPinnedVersions() {
         return cluster.nodes.stream()
                 .map(node -> node.process().getEnvironment().metrics())
-                .mapToDouble(metrics -> metrics.get("orthant.read.pinned.versions").gauge().value())
+                .mapToDouble(metrics ->
+                        metrics.get("orthant.read.pinned.versions").gauge().value())
                 .sum();
     }
 }

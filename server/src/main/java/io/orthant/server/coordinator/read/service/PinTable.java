@@ -75,7 +75,8 @@ public final class PinTable {
     }
 
     /** The caller must retain the version to use it after the current task of the event loop. */
-    @Nullable RangeVersion findVersion(long pinId, PinnedVersion key) {
+    @Nullable
+    RangeVersion findVersion(long pinId, PinnedVersion key) {
         Pin pin = renewPin(pinId);
         return pin == null ? null : pin.versions.get(key);
     }
