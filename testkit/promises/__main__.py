@@ -20,20 +20,13 @@ from split_races import race_with_splits
 from staged_races import StagedRaces
 from token_changes import TokenCheck
 from transport import send_request
-from user_ids import INTEGER_KINDS
+from user_ids import ID_KINDS
 from workload import Workload
 from writers import Session
 
 MAX_PRINTED_VIOLATIONS_PER_PROMISE = 8
 # One client each, so that some backups overlap.
 BACKUP_PAUSES_SECONDS = (4, 5)
-
-
-def parse_id_kinds(text: str) -> tuple[str, ...]:
-    kinds = tuple(dict.fromkeys(text.split(",")))
-    if kinds != ("string",) and not set(kinds) <= set(INTEGER_KINDS):
-        raise argparse.ArgumentTypeError(f"expected string, or some of {','.join(INTEGER_KINDS)}, but got {text!r}")
-    return kinds
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -43,9 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     target.add_argument("--url", help="comma-separated URLs of a disposable cluster without TLS; injects no faults")
     parser.add_argument("--work-dir", type=Path, required=True, help="a new directory for logs and history.jsonl")
     parser.add_argument("--duration", type=float, default=180, help="seconds of load (default: %(default)s)")
-    parser.add_argument(
-        "--ids", type=parse_id_kinds, default=INTEGER_KINDS, help="string, or some of dense,snowflake,hashed (default)"
-    )
+    parser.add_argument("--ids", choices=ID_KINDS, default="dense", help="the kind of user ID (default: %(default)s)")
     parser.add_argument("--nodes", type=int, default=5, help="at least 3 (default: %(default)s)")
     parser.add_argument("--faults", type=lambda text: text.split(","), help="comma-separated names (default: all)")
     parser.add_argument("--tmpfs", action="store_true", help="mount a tmpfs per node, for full_disk; needs root")
@@ -69,12 +60,11 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Clu
         workload.stop_clients()
         workload.read_final_state()
         range_bounds = list_range_bounds(session)
-        if "dense" in session.id_kinds:
+        if session.id_kind == "dense":
             ApiCheck(session).check_statements()
             if cluster:
                 StagedRaces(cluster, session).run_races()
-        for kind in session.id_kinds:
-            race_with_splits(session, kind)
+        race_with_splits(session)
     workload.stop_clients()
     return range_bounds or list_range_bounds(session)
 
@@ -98,7 +88,7 @@ def check_local_clusters(arguments: argparse.Namespace, session: Session) -> lis
             workload.start_loop(backup_client.take_backup, pause_seconds)
         range_bounds = run_workload(arguments, workload, cluster)
     check_backups(session, backup_client.backups, launcher)
-    if "dense" in session.id_kinds:
+    if session.id_kind == "dense":
         with session.history.record_timeout(), launcher.start_cluster(arguments.nodes, is_secure=True) as cluster:
             token_session = Session([node.url for node in cluster.nodes], session.prefix, history=session.history)
             token_check = TokenCheck(token_session, cluster)
@@ -115,7 +105,7 @@ def print_report(session: Session, range_bounds: list[int], is_local: bool) -> b
         population_counts, population_violations = check_population(population, range_bounds)
         check_counts += population_counts
         violations += population_violations
-    required_checks = list_required_checks(session.id_kinds, is_local)
+    required_checks = list_required_checks(session.id_kind, is_local)
     violations += find_missing_checks(check_counts + history.coverage_counts, required_checks)
     for operation in sorted({operation for operation, _ in history.status_counts}):
         statuses = {status: count for (name, status), count in history.status_counts.items() if name == operation}

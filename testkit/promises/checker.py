@@ -12,6 +12,29 @@ from history import CELLS, SLOT_COUNT, WHOLE_TAG_REGISTERS, Comparison, Event, R
 REQUIRED_CHECKS = (
     "one version per range",
     "write results",
+    "update",
+    "delete",
+    "suppress",
+    "unsuppress",
+    "import",
+    "replace",
+    "replace a column",
+    "save",
+    "drop by tag",
+    "drop by tags",
+    "drop by prefix",
+    "retention",
+    "read after an expiry",
+    "splits",
+    "count",
+    "counts",
+    "overlap",
+    "breakdown",
+    "tag listing",
+    "page",
+    "export",
+    "export in parts",
+    "suppressed users",
     "service with a majority",
     "refusal without a majority",
     "no partial answer",
@@ -24,21 +47,6 @@ REQUIRED_DENSE_CHECKS = (
     "no double counting",
     "safe retries",
     "API statements",
-)
-REQUIRED_OPERATIONS_PER_ID_KIND = (
-    *("update", "delete", "suppress", "unsuppress", "import", "replace", "replace a column", "save"),
-    *("drop by tag", "drop by tags", "drop by prefix", "retention", "read after an expiry", "splits"),
-    *(
-        "count",
-        "counts",
-        "overlap",
-        "breakdown",
-        "tag listing",
-        "page",
-        "export",
-        "export in parts",
-        "suppressed users",
-    ),
 )
 
 
@@ -161,13 +169,12 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
     return check_counts, violations
 
 
-def list_required_checks(id_kinds: tuple[str, ...], is_local: bool) -> list[str]:
+def list_required_checks(id_kind: str, is_local: bool) -> list[str]:
     """Backups and tokens need clusters that the check starts itself."""
-    operations = [*REQUIRED_OPERATIONS_PER_ID_KIND, *["backup"] * is_local]
-    kinds = [*REQUIRED_CHECKS, *["backup", "restore"] * is_local]
-    if "dense" in id_kinds:
-        kinds += [*REQUIRED_DENSE_CHECKS, *["revocation"] * is_local]
-    return kinds + [f"{id_kind} IDs: {operation}" for id_kind in id_kinds for operation in operations]
+    kinds = [*REQUIRED_CHECKS, *(("backup", "restore", "restored backup") if is_local else ())]
+    if id_kind == "dense":
+        kinds += [*REQUIRED_DENSE_CHECKS, *(("revocation",) if is_local else ())]
+    return kinds
 
 
 def find_missing_checks(check_counts: Counter[str], kinds: list[str]) -> list[str]:

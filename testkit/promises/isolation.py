@@ -86,7 +86,7 @@ class IsolationCheck:
         prefix = self.session.prefix
         interval = {"from_id": entry["from_id"], "to_id": entry["to_id"]}
         # Not every range knows the tag, so some must ask ranges that may be down.
-        tag = prefix + ("constant:0" if "dense" in self.session.id_kinds else "slot:0")
+        tag = prefix + ("constant:0" if self.session.id_kind == "dense" else "slot:0")
         requests: dict[str, dict[str, object]] = {"/v1/count": {"expression": tag, **interval}}
         if user_ids := self.find_probe_ids(entry):
             requests["/v1/updates"] = {"updates": [{"op": "add", "tag": prefix + "probe", "user_ids": user_ids}]}

@@ -120,8 +120,7 @@ class Observation:
 
 
 class Population:
-    def __init__(self, kind: str, prefix: str, user_ids: list[UserId]) -> None:
-        self.kind = kind
+    def __init__(self, prefix: str, user_ids: list[UserId]) -> None:
         self.prefix = prefix
         self.user_ids = sorted(user_ids, key=compute_position)
         self.positions = [compute_position(user_id) for user_id in self.user_ids]

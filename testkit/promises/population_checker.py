@@ -98,4 +98,4 @@ def check_population(population: Population, range_bounds: list[int]) -> tuple[C
             writes = [f"{each.version.description} at {each.version.attempts[0].start_time:.3f}" for each in candidates]
             source = f"{observation.source} of {observation.expression.text}, beside {writes[:6]}"
             violations.append(f"{error[0]} at {observation.end_time:.3f}: {error[1]}: {source}")
-    return Counter(f"{population.kind} IDs: {each.operation}" for each in population.observations), violations
+    return Counter(each.operation for each in population.observations), violations

@@ -82,7 +82,7 @@ class PopulationReader:
         times = self.backup_times or (responses[0].start_time, responses[-1].end_time)
         source = f"{operation} through {responses[0].url}"
         scope = self.population.select_interval(*interval)
-        operation = "backup" if self.backup_times else operation
+        operation = "restored backup" if self.backup_times else operation
         self.population.observations.append(Observation(operation, source, *times, expression, scope, **answer))
 
     def record_ids(
@@ -207,7 +207,7 @@ class PopulationReader:
     def fetch_export(
         self, url: str, body: dict[str, object], interval: Interval
     ) -> tuple[Response, list[UserId]] | None:
-        has_strings = self.population.kind == "string"
+        has_strings = self.session.id_type == "string"
         name = "text" if has_strings else random.choice(("text", "roaring64"))
         response = self.send_query(url, "/v1/export", {**body, "format": name, "end_marker": True}, interval)
         if not response:

@@ -111,7 +111,7 @@ class PopulationWriter:
         # A list is refused if each of its first lines could be a CSV row (docs/user-ids.md).
         if set(",;") & set(str(user_ids[0])):
             del encoders["ids"]
-        if self.population.kind != "string":
+        if self.session.id_type == "integer":
             encoders["roaring64"] = lambda: encode_roaring64(group_ids(map(int, user_ids)))
         if mode == "add":
             encoders["bundle"] = lambda: encode_bundle(self.prefix + tag, user_ids)
@@ -187,7 +187,7 @@ class PopulationWriter:
             # A read directly after the response is the most likely one to contradict it.
             self.reader.read_tag(random.choice(self.session.urls), random.choice(changed_tags or TAGS))
             if self.session.history.record_response(version.description, response):
-                self.session.history.record_coverage(f"{self.population.kind} IDs: {version.description}")
+                self.session.history.record_coverage(version.description)
                 return response
             if not unknown_users and random.random() < 0.5:
                 version.state = previous.copy_users(version.state, durable_users)

@@ -32,11 +32,10 @@ def list_allowed_members(writes: list[Write], read_end_time: float) -> list[set[
 
 
 class RetentionClient:
-    def __init__(self, session: Session, kind: str, user_ids: list[UserId]) -> None:
+    def __init__(self, session: Session, user_ids: list[UserId]) -> None:
         self.session = session
-        self.kind = kind
         self.user_ids = user_ids
-        self.prefix = f"{session.prefix}expiring-{kind}/"
+        self.prefix = f"{session.prefix}expiring/"
         # The longest matching prefix applies, so this tag never expires.
         self.exempt_tag = self.prefix + "exempt"
         self.writes_by_tag: dict[str, list[Write]] = {}
@@ -89,11 +88,9 @@ class RetentionClient:
             description = (
                 f"{tag} holds its writes since an idle period; allowed sizes {[len(each) for each in allowed]}"
             )
-            self.session.history.record_comparison(
-                f"{self.kind} IDs: retention", description, response, members in allowed, True
-            )
+            self.session.history.record_comparison("retention", description, response, members in allowed, True)
             if members != allowed[0]:
-                self.session.history.record_coverage(f"{self.kind} IDs: read after an expiry")
+                self.session.history.record_coverage("read after an expiry")
 
     def wait_for_expiry(self) -> None:
         def is_only_exempt_tag_left() -> bool:

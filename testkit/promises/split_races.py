@@ -14,7 +14,8 @@ CHUNK_COUNT = 48
 CLIENT_COUNT = 8
 
 
-def race_with_splits(session: Session, kind: str) -> None:
+def race_with_splits(session: Session) -> None:
+    kind = session.id_kind
     interval = {}
     if kind == "dense":
         first_id = random.randrange(2**20, 2**30) << 24
@@ -28,18 +29,19 @@ def race_with_splits(session: Session, kind: str) -> None:
         members: set[UserId] = set()
         for offset in itertools.takewhile(lambda _: not stop_event.is_set(), range(CHUNK_SIZE)):
             user_ids = [start + offset if kind == "dense" else generate_sparse_id(kind) for start in chunk_starts]
+            # A user of a population may be suppressed.
+            for population in session.populations:
+                user_ids = [user_id for user_id in user_ids if user_id not in population.index_by_id]
             members.update(user_ids)
             update = {"op": "add", "tag": tag, "user_ids": user_ids}
             send_until_success(random.choice(session.urls), "/v1/updates", {"updates": [update]})
             query = {"expression": tag, **interval}
             response = send_until_success(random.choice(session.urls), "/v1/count", query)
             count = response.parse_json()["count"]
-            session.history.record_comparison(f"{kind} IDs: splits", tag, response, count, len(members))
+            session.history.record_comparison("splits", tag, response, count, len(members))
 
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        clients = [
-            executor.submit(add_and_count, f"{session.prefix}race-{kind}:{index}") for index in range(CLIENT_COUNT)
-        ]
+        clients = [executor.submit(add_and_count, f"{session.prefix}race:{index}") for index in range(CLIENT_COUNT)]
         try:
             for at_id in random.sample(chunk_starts, CHUNK_COUNT):
                 send_until_success(random.choice(session.urls), "/v1/admin/split", {"at_id": at_id})

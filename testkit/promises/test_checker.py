@@ -66,7 +66,7 @@ class CheckerTest(unittest.TestCase):
             assert find_broken_promises(build_write(2, 10, "rejected"), read) == expected
 
     def test_rejects_a_run_that_never_lost_a_majority(self) -> None:
-        kinds = list_required_checks(("string",), is_local=False)
+        kinds = list_required_checks("string", is_local=False)
         check_counts = Counter(kinds)
         assert not find_missing_checks(check_counts, kinds)
         del check_counts["refusal without a majority"]

@@ -9,12 +9,10 @@ from roaring import CHUNK_SIZE
 
 UserId = int | str
 
-INTEGER_KINDS = ("dense", "snowflake", "hashed")
+ID_KINDS = ("dense", "snowflake", "hashed", "string")
 SPARSE_POPULATION_SIZE = 6000
 # Over a quarter of a chunk, so that its users change between both kinds of row (docs/storage.md).
 DENSE_USERS_PER_CHUNK = 20_000
-# The clients that know ALL in an interval of their own stay below this ID.
-MIN_HASHED_ID = 2**55
 SNOWFLAKE_START_MS = 500_000_000_000
 STRING_CHARACTERS = "aA07,;|' -\u00e9\u0301\u65e5\U0001f600"
 
@@ -37,7 +35,7 @@ def generate_sparse_id(kind: str) -> UserId:
     if kind == "snowflake":
         return (SNOWFLAKE_START_MS + random.randrange(10_000)) << 22 | random.randrange(64) << 12 | random.randrange(8)
     if kind == "hashed":
-        return random.randrange(MIN_HASHED_ID, 2**63 - CHUNK_SIZE)
+        return random.randrange(2**63 - CHUNK_SIZE)
     text = "".join(random.choices(STRING_CHARACTERS, k=random.randrange(60)))
     number = random.getrandbits(56)
     return random.choice((str(uuid.uuid4()), f"00{number}", f"-{number}", f"{number:x}{text}@", f"{number:x<256}"))

@@ -19,8 +19,10 @@ from writers import WRITER_TYPES, RegisterWriter, Session
 
 # Enough readers that some keep running while others wait for a paused node.
 READER_COUNT = 10
-READERS_PER_POPULATION = 3
-MAX_POPULATION_COUNT = 3
+READERS_PER_POPULATION = 2
+SPARSE_POPULATION_COUNT = 4
+# These share the interpreter with the clients of the registers.
+DENSE_POPULATION_COUNT = 2
 INITIAL_SPLIT_COUNT = 3
 
 
@@ -35,20 +37,21 @@ class Workload:
 
     def start_clients(self) -> None:
         self.reader.load_slots()
-        if "dense" in self.session.id_kinds:
+        if self.session.id_kind == "dense":
             self.start_register_clients()
-        for kind in self.session.id_kinds:
-            self.start_population_clients(kind)
+        self.start_population_clients()
         self.start_loop(self.change_placement, 0.7)
 
-    def start_population_clients(self, kind: str) -> None:
-        expiring_ids, *id_lists = generate_populations(kind, 1 + MAX_POPULATION_COUNT // len(self.session.id_kinds))
-        retention_client = RetentionClient(self.session, kind, expiring_ids)
+    def start_population_clients(self) -> None:
+        kind = self.session.id_kind
+        population_count = DENSE_POPULATION_COUNT if kind == "dense" else SPARSE_POPULATION_COUNT
+        expiring_ids, *id_lists = generate_populations(kind, 1 + population_count)
+        retention_client = RetentionClient(self.session, expiring_ids)
         retention_client.set_rules()
         self.retention_clients.append(retention_client)
         self.start_loop(retention_client.write_and_read, 0.2)
         for index, user_ids in enumerate(id_lists):
-            population = Population(kind, f"{self.session.prefix}{kind}-{index}/", user_ids)
+            population = Population(f"{self.session.prefix}population-{index}/", user_ids)
             self.session.populations.append(population)
             for _ in range(INITIAL_SPLIT_COUNT):
                 send_until_success(self.session.urls[0], "/v1/admin/split", {"at_id": population.draw_split_point()})
@@ -106,7 +109,7 @@ class Workload:
             else:
                 path = "/v1/admin/split"
                 split_points = [random.choice(self.session.populations).draw_split_point()]
-                if "dense" in self.session.id_kinds:
+                if self.session.id_kind == "dense":
                     split_points += [random.randrange(DENSE_CHUNK_COUNT) * CHUNK_SIZE, random.choice(CELLS)]
                 body["at_id"] = random.choice(split_points)
             # The listing may be out of date by now, which makes a move invalid.
@@ -126,7 +129,7 @@ class Workload:
 
 
 def read_everything(session: Session, url: str, backup_times: tuple[float, float] | None = None) -> None:
-    if "dense" in session.id_kinds:
+    if session.id_kind == "dense":
         Reader(session, backup_times).read_everything(url)
     for population in session.populations:
         PopulationReader(session, population, backup_times).read_everything(url)

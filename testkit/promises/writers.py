@@ -47,7 +47,7 @@ class Session:
 
     urls: list[str]
     prefix: str
-    id_kinds: tuple[str, ...] = ("dense",)
+    id_kind: str = "dense"
     populations: list[Population] = field(default_factory=list)
     history: History = field(default_factory=History)
     stop_event: threading.Event = field(default_factory=threading.Event)
@@ -58,7 +58,7 @@ class Session:
 
     @property
     def id_type(self) -> str:
-        return "string" if "string" in self.id_kinds else "integer"
+        return "string" if self.id_kind == "string" else "integer"
 
     def locate_user(self, user_id: int) -> int:
         """Returns the position of a JSON integer, which stands for its decimal text in a cluster of string IDs."""
