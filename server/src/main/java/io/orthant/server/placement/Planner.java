@@ -70,6 +70,7 @@ final class Planner {
         markNewTail();
         ClusterModel model = ranges.createModel(reservedRangeIds);
         RepairPolicy.planRepairs(model);
+        FirstPlacementPolicy.listUnplaceableRanges(model).forEach(ranges::skipFirstPlacement);
         FirstPlacementPolicy.planPlacements(model);
         if (optimizes) {
             List<RangeInfo> reported = ranges.listRanges();

@@ -151,6 +151,13 @@ final class RangeTracker {
         advanceAssignment(range, assignment);
     }
 
+    /** Leaves an empty range where it is, so that its import does not wait. Balancing moves it later. */
+    void skipFirstPlacement(long rangeId) {
+        TrackedRange range = Objects.requireNonNull(rangesById.get(rangeId));
+        range.awaitsPlacement = false;
+        range.wasPlaced = true;
+    }
+
     /** Gives up the assignments that cannot finish. Repair then removes any learner that they leave. */
     void cancelStalledAssignments() {
         long now = environment.loop().getNanoTime();

@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ControllerTest {
     private static PlacementCluster foundWithRanges(long seed, int nodeCount, int zoneCount, int rangeCount) {
@@ -297,6 +299,22 @@ class ControllerTest {
                         .doesNotHaveDuplicates());
         cluster.runFor(15);
         assertOneLeaderPerGroup(cluster.listRanges(), 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 5", "3, 40", "6, 5", "6, 40"})
+    void anImportDoesNotWaitForALostZone(int nodeCount, int downSeconds) {
+        PlacementCluster cluster = PlacementCluster.found(7, nodeCount, 3);
+        cluster.getRunningNodeIds().stream()
+                .filter(nodeId -> cluster.getZone(nodeId).equals(cluster.getZone("n2")))
+                .forEach(cluster::killNode);
+        cluster.runFor(downSeconds);
+        long startNanos = cluster.simulation.getNanoTime();
+
+        cluster.await(cluster.getAdmin().prepareImport(new IdInterval(0, CHUNK * 16 - 1), 90_000_000));
+
+        assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(8));
     }
 
     @Test

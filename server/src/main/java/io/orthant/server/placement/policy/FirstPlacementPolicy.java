@@ -40,6 +40,15 @@ public final class FirstPlacementPolicy {
         }
     }
 
+    /** Returns the IDs of the unplaced ranges that no group can take, as while a zone is down. */
+    public static List<Long> listUnplaceableRanges(ClusterModel model) {
+        return model.ranges.stream()
+                .filter(range -> range.mobility == Mobility.UNPLACED
+                        && model.activeGroups.stream().noneMatch(range::canMoveTo))
+                .map(range -> range.facts.rangeId())
+                .toList();
+    }
+
     private static @Nullable List<NodeModel> selectGroup(ClusterModel model, int rangeIndex) {
         RangeModel range = model.ranges.get(rangeIndex);
         List<NodeModel> neighborVoters =
