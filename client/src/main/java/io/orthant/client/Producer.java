@@ -28,6 +28,7 @@ public final class Producer implements AutoCloseable {
     static final int DEFAULT_MAX_BATCH_PAIRS = 50_000;
 
     private static final int MAX_TEXT_BYTES = 256;
+    private static final Pattern NO_BREAK_SPACE = Pattern.compile("[\\u00A0\\u2007\\u202F]");
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
     private static final Pattern INVALID_TEXT_PART = Pattern.compile("[\\p{Cc}\\p{Cs}]|^\\p{Z}|\\p{Z}$");
 
@@ -113,8 +114,9 @@ public final class Producer implements AutoCloseable {
         return lanes[(int) ((userId >>> 16) % lanes.length)];
     }
 
+    /** Must agree with the server, or a batch would reorder the updates of two spellings of one tag. */
     private static String normalizeTag(String tag) {
-        String normalized = Normalizer.normalize(tag, Normalizer.Form.NFC);
+        String normalized = NO_BREAK_SPACE.matcher(Normalizer.normalize(tag, Normalizer.Form.NFC)).replaceAll(" ");
         checkText("tag", normalized);
         return normalized;
     }

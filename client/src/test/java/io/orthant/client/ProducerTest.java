@@ -17,6 +17,19 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ProducerTest {
     @Test
+    void keepsTheOrderOfNamesThatDifferInANoBreakSpace() {
+        Set<String> applied = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Void> firstResponse = new CompletableFuture<>();
+        try (Producer producer = new Producer(updates -> firstResponse.thenRun(() -> apply(updates, applied)), 1, 50)) {
+            producer.add("first", 1);
+            producer.add("a b", 1);
+            producer.remove("a\u00a0b", 1);
+            firstResponse.complete(null);
+        }
+        assertThat(applied).containsExactly("first 1");
+    }
+
+    @Test
     void keepsTheOrderOfEachUsersUpdates() {
         Set<String> applied = ConcurrentHashMap.newKeySet();
         Set<String> expected = new HashSet<>();
