@@ -147,7 +147,51 @@ No error was found in the parent replica beside its right half, the fencing of i
 nodes has changed. `DirectoryDisk` and `PrivateFiles` agree with `fsync(2)` and with the JDK 25 sources of `FileChannelImpl.force` and
 `map` and of `UnixFileSystem.move`, whose `ATOMIC_MOVE` is one `rename`. The JDK's native code was not read.
 
-## Known limits
+## Fourth review
+
+A model that had written none of the code read the product at 5ccc67b, for the changes since 9f7d320: native memory, storage, dictionaries, segment
+files, the evaluator, replicas, the staged commit, retention, tokens, backups, both coordinators, the placement policies and the Kafka consumer. It did not
+read the scheduler, the codec, the Parquet and directory readers, the controller's other classes, or most of Raft and of the console.
+
+*Failed before* means that the test was run on the old code.
+
+| Finding | Fix | Test |
+|---|---|---|
+| `Regions` took pages to be 4 KiB. `madvise` rounds its length up to the real size, so on an ARM kernel with 16 or 64 KiB pages, releasing a free block could zero the start of the next live one | It asks `getpagesize` | `NativeHeapTest` compares with `getconf`. No such kernel was available, so the fault is from reading |
+| The memory budget read `memory.stat` at the root of the cgroup mount. For a systemd service with `MemoryMax`, that is the whole machine: 64 MiB instead of 5 GiB in the test. The class had no test | It reads the cgroup that has the limit | `ResidentBudgetTest`, on imitated files; failed before |
+| The mask of a replace gives a row to each user who is deleted meanwhile. If that user was unknown, or a renumbering ran before the replace ended, nothing made a later renumbering due, and the ID stayed in the files | Discarding a staged copy with users who are not known counts as a deletion | `TagStagerTest`; failed before |
+| The hash of `SAMPLE` is documented, and a bucket is a millionth. So a `count` token could select one user and read that user's tags, which the first review had closed for ID bounds | Without `export`, whole percentages and one salt per request | `SecurityTest` |
+| Java's `Producer` grouped by NFC, but the server also folds no-break spaces. An add and a remove of two such spellings could swap | It folds them too | `ProducerTest`; failed before |
+| After a crash and a stop of over a day, the Kafka consumer's last request applied again, and could restore a deleted user | Ranges keep producer IDs that end in `/long-lived` for 30 days | `ProducerTableTest`; failed before |
+| With saves back to back, every export plan was outdated | The third attempt is one stream | `OrthantClientTest`, `test_cluster.py`. On three processes with 21 ranges, `export --output` gave a whole audience in 8 runs of 8; the earlier record is 0 of 8 |
+| The console checked for a tag, and then saved over whatever had appeared since | `if_absent`, checked under the lock after the staging, because updates take no lock | `ApiContractTest`, `console.test.js` |
+| The release archive had the harnesses in its benchmark jar, and no changelog | `bin/release` | `InstallationTest` |
+
+| Rejected option | Reason |
+|---|---|
+| A longer retention for the existing prefix `kafka/` | At an upgrade, one replica's image could have expired a producer that another's replay keeps, so they could diverge |
+| Refusing to start the consumer after a day | It reports the risk, but leaves the operator no safe way on |
+| Requiring `export` for every sample | Analysts could not size a holdout group. It would also stop the statistical attack over many salts, which remains |
+
+The review read `PinTable` and `Round`, and missed that the pins of hedged evaluations were never released. The soak test found that.
+
+### Loosened tests
+
+| Change | Verdict | Now |
+|---|---|---|
+| Leaders of a hot tail, from 4 to 3 | Four ranges on three groups can have only three leaders, but nothing checked the load any more | Each group has its own leader, and no node has more than its share of replicas, rounded up |
+| Imbalance of a first load, from 1.15 to 1.4 | The measure changed from led to stored bytes, and one node in two groups hid all others | `LeadershipPolicyTest` holds the leaders of 198 and 200 nodes, and the stored bytes of 198, to 1.15. The mean is that of the leaders, since two thirds of the nodes lead nothing |
+| Four tests of leader balance removed | Two tested what groups abandon on purpose or had a replacement. The other two covered rules that still exist: overlapping groups get different leaders, and a node leads only once it accepts leadership and is in sync | Both rules are in `LeadershipPolicyTest`. Leaderships no longer move gradually, or return to a restarted node |
+| `NodeScoresTest`, from 30 to 60 rounds | A regression: a slow node was avoided after 0.6 s instead of 0.3 s | Open |
+
+### Left
+
+- An export to a pipe or a callback still fails if a tag is saved after its first part: 4 runs of 8 with saves back to back.
+- `Evaluator.getForCurrentThread` returns one shared instance, and `DeltaBudget` and `getDeltaBytes` are named after a structure that is gone.
+- An interrupt of a thread that reads a segment file would close it for all readers, and count as damage. Nothing interrupts those threads.
+- The names of the last 4,096 saved or dropped tags stay in a range's image after their members are purged.
+
+## Known limits at the first review
 
 - **A node that is restored from a block snapshot can lose acknowledged writes** if no node that heard from it since is reachable.
   Only a note in the guarantees covers this. A fix would wait for those peers at each start, and so cost availability.

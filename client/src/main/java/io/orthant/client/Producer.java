@@ -116,7 +116,9 @@ public final class Producer implements AutoCloseable {
 
     /** Must agree with the server, or a batch would reorder the updates of two spellings of one tag. */
     private static String normalizeTag(String tag) {
-        String normalized = NO_BREAK_SPACE.matcher(Normalizer.normalize(tag, Normalizer.Form.NFC)).replaceAll(" ");
+        String normalized = NO_BREAK_SPACE
+                .matcher(Normalizer.normalize(tag, Normalizer.Form.NFC))
+                .replaceAll(" ");
         checkText("tag", normalized);
         return normalized;
     }
