@@ -40,11 +40,14 @@ final class ConnectionPool implements AutoCloseable {
     private final @Nullable SSLContext sslContext;
     private final Map<URI, Deque<Connection>> idleConnections = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
-    private final EventLoopGroup eventLoops = SharedEventLoops.acquire();
+    private final SharedEventLoops sharedLoops;
+    private final EventLoopGroup eventLoops;
     private volatile boolean isClosed;
 
     /** A null {@code sslContext} means the JDK's default, which is loaded only if a URL needs it. */
-    ConnectionPool(@Nullable SSLContext sslContext) {
+    ConnectionPool(@Nullable SSLContext sslContext, SharedEventLoops sharedLoops) {
+ this.sharedLoops = sharedLoops;
+ eventLoops = sharedLoops.acquire();
         this.sslContext = sslContext;
     }
 
@@ -72,7 +75,7 @@ final class ConnectionPool implements AutoCloseable {
         if (!isClosed) {
             isClosed = true;
             channels.forEach(Channel::close);
-            SharedEventLoops.release();
+            sharedLoops.release();
         }
     }
 

@@ -30,18 +30,24 @@ final class HttpTransport implements AutoCloseable {
     /** Large enough that a hand-off to the event loop is cheap per byte. */
     private static final int UPLOAD_CHUNK_BYTES = 1 << 18;
 
-    private final ConnectionPool pool;
+    private final ConnectionPool interactivePool;
+
+/** Long requests would otherwise take the open connections, and leave counts to open new ones. */
+private final ConnectionPool bulkPool;
+
     private final @Nullable String authorization;
 
     HttpTransport(ClientOptions options) {
-        pool = new ConnectionPool(options.sslContext);
+        interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE);
+bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK);
         authorization = options.token == null ? null : "Bearer " + options.token;
     }
 
     /** Returns the body of a 200 response. */
     CompletableFuture<byte[]> send(URI url, Request request, Duration timeout) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        pool.acquire(url).whenComplete((connection, failure) -> {
+        ConnectionPool pool = request.kind().isInteractive() ? interactivePool : bulkPool;
+pool.acquire(url).whenComplete((connection, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(failure);
                 return;
@@ -65,7 +71,7 @@ final class HttpTransport implements AutoCloseable {
                 Request.BINARY);
         HttpUtil.setTransferEncodingChunked(request, true);
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        Connection connection = Dispatcher.await(pool.acquire(url));
+        Connection connection = Dispatcher.await(bulkPool.acquire(url));
         Channel channel = connection.getChannel();
         try {
             byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
@@ -92,7 +98,7 @@ final class HttpTransport implements AutoCloseable {
     InputStream download(URI url, Request request) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         ResponseStream stream = new ResponseStream(result, request.timeout());
-        Connection connection = Dispatcher.await(pool.acquire(url));
+        Connection connection = Dispatcher.await(bulkPool.acquire(url));
         try {
             connection.start(new Connection.Exchange(createRequest(url, request), null, stream, result));
             awaitWithin(url, stream.getOpened(), request.timeout());
@@ -110,7 +116,8 @@ final class HttpTransport implements AutoCloseable {
 
     @Override
     public void close() {
-        pool.close();
+        interactivePool.close();
+bulkPool.close();
     }
 
     private HttpRequest createRequest(URI url, Request request) {

@@ -384,7 +384,8 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public IdType getIdType() {
-        return get("/v1/cluster", ClusterResponse.class).idType();
+        // A release without string IDs omits the field.
+return Objects.requireNonNullElse(get("/v1/cluster", ClusterResponse.class).idType(), IdType.INTEGER);
     }
 
     public List<RangeInfo> getRanges() {

@@ -27,7 +27,11 @@ enum RequestKind {
         return this == UPDATE || this == BULK_WRITE;
     }
 
-    boolean isQuery() {
+    boolean isInteractive() {
+return this == COUNT || this == UPDATE;
+}
+
+boolean isQuery() {
         return this == COUNT || this == SCAN;
     }
 }

@@ -12,29 +12,37 @@ import org.jspecify.annotations.Nullable;
  * a thread that is blocked in a selector.
  */
 final class SharedEventLoops {
-    /** One thread handles tens of thousands of requests per second. */
-    private static final int MAX_THREAD_COUNT = 4;
+    /** For counts and updates. One thread handles tens of thousands of requests per second. */
+    static final SharedEventLoops INTERACTIVE = new SharedEventLoops("orthant-client", 4);
+
+    /** For the other requests, whose large bodies and TLS handshakes would delay counts. */
+    static final SharedEventLoops BULK = new SharedEventLoops("orthant-bulk-client", 2);
 
     /** Requests that race with the close still get their failure reported during this time. */
     private static final int QUIET_PERIOD_SECONDS = 1;
 
-    private static @Nullable EventLoopGroup group;
-    private static int referenceCount;
+    private final String threadName;
+    private final int maxThreadCount;
+    private @Nullable EventLoopGroup group;
+    private int referenceCount;
 
-    private SharedEventLoops() {}
+    private SharedEventLoops(String threadName, int maxThreadCount) {
+        this.threadName = threadName;
+        this.maxThreadCount = maxThreadCount;
+    }
 
-    static synchronized EventLoopGroup acquire() {
+    synchronized EventLoopGroup acquire() {
         if (group == null) {
             group = new MultiThreadIoEventLoopGroup(
-                    Math.min(MAX_THREAD_COUNT, (Runtime.getRuntime().availableProcessors() + 1) / 2),
-                    new DefaultThreadFactory("orthant-client", true),
+                    Math.min(maxThreadCount, (Runtime.getRuntime().availableProcessors() + 1) / 2),
+                    new DefaultThreadFactory(threadName, true),
                     NioIoHandler.newFactory());
         }
         referenceCount++;
         return group;
     }
 
-    static synchronized void release() {
+    synchronized void release() {
         if (--referenceCount == 0 && group != null) {
             group.shutdownGracefully(QUIET_PERIOD_SECONDS, 2 * QUIET_PERIOD_SECONDS, TimeUnit.SECONDS);
             group = null;

@@ -1,5 +1,6 @@
 package io.orthant.cli.cluster;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -21,6 +22,12 @@ public final class ServerJvmOptions {
     private static final String SMALL_HEAP_PREFIX = "small-heap ";
     private static final long MIN_LARGE_HEAP_BYTES = 1L << 30;
 
+    /**
+     * ZGC starts a collection just in time for the recent allocation rate. With the whole heap as its target, the start of
+     * a checkpoint or an import stalls every thread for up to 350 ms (journal/one-scheduler.md).
+     */
+    private static final double SOFT_HEAP_SHARE = 0.65;
+
     /** Other options, such as an agent or a log file, must not take effect twice. */
     private static final Pattern HEAP_OPTION =
             Pattern.compile("-Xm[xs].*|-XX:(Max|Min|Initial)(HeapSize|RAM\\w*)=.*|-XX:[+-]UseContainerSupport");
@@ -29,7 +36,7 @@ public final class ServerJvmOptions {
     private static final Pattern MAX_HEAP_FLAG = Pattern.compile(" MaxHeapSize +:?= (\\d+)");
 
     /** The nodes of a cluster have the same heap options, so one JVM answers for all of them. */
-    private static final Map<List<String>, Boolean> IS_SMALL_BY_HEAP_OPTIONS = new HashMap<>();
+    private static final Map<List<String>, Long> HEAP_BYTES_BY_OPTIONS = new HashMap<>();
 
     private ServerJvmOptions() {}
 
@@ -40,37 +47,38 @@ public final class ServerJvmOptions {
 
     /** Returns the options that precede {@code userOptions}. */
     static List<String> selectOptions(List<String> userOptions) throws IOException {
-        boolean usesG1 = userOptions.stream().noneMatch(OTHER_COLLECTOR.asMatchPredicate()) && isSmallHeap(userOptions);
+        long heapBytes = getHeapBytes(userOptions);
+ boolean usesG1 = userOptions.stream().noneMatch(OTHER_COLLECTOR.asMatchPredicate()) && heapBytes < MIN_LARGE_HEAP_BYTES;
+ Stream<String> softLimit = usesG1 ? Stream.empty() : Stream.of("-XX:SoftMaxHeapSize=" + (long) (SOFT_HEAP_SHARE * (double) heapBytes));
         try (InputStream file =
                 Objects.requireNonNull(ServerJvmOptions.class.getResourceAsStream("/server-jvm.options"))) {
-            return new String(file.readAllBytes(), UTF_8)
-                    .lines()
+            Stream<String> fileOptions = new String(file.readAllBytes(), UTF_8).lines()
                     .map(line -> usesG1 ? line.replaceFirst("^" + SMALL_HEAP_PREFIX, "") : line)
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
+                    .filter(line -> line.startsWith("-"));
+return Stream.concat(softLimit, fileOptions).toList();
         }
     }
 
-    private static synchronized boolean isSmallHeap(List<String> userOptions) throws IOException {
+    private static synchronized long getHeapBytes(List<String> userOptions) throws IOException {
         List<String> heapOptions =
                 userOptions.stream().filter(HEAP_OPTION.asMatchPredicate()).toList();
-        Boolean isSmall = IS_SMALL_BY_HEAP_OPTIONS.get(heapOptions);
-        if (isSmall == null) {
-            isSmall = probeSmallHeap(heapOptions);
-            IS_SMALL_BY_HEAP_OPTIONS.put(heapOptions, isSmall);
-        }
-        return isSmall;
+        Long heapBytes = HEAP_BYTES_BY_OPTIONS.get(heapOptions);
+if (heapBytes == null) {
+heapBytes = probeHeapBytes(heapOptions);
+HEAP_BYTES_BY_OPTIONS.put(heapOptions, heapBytes);
+}
+return heapBytes;
     }
 
     /** Asks a JVM, which knows the units, the precedence and the default. The node itself reports an invalid option. */
-    private static boolean probeSmallHeap(List<String> heapOptions) throws IOException {
+    private static long probeHeapBytes(List<String> heapOptions) throws IOException {
         List<String> command = new ArrayList<>(List.of(JAVA_PROGRAM));
         command.addAll(heapOptions);
         command.addAll(List.of("-XX:+PrintFlagsFinal", "-version"));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         try (InputStream output = process.getInputStream()) {
             Matcher flag = MAX_HEAP_FLAG.matcher(new String(output.readAllBytes(), UTF_8));
-            return flag.find() && Long.parseLong(flag.group(1)) < MIN_LARGE_HEAP_BYTES;
+            return flag.find() ? Long.parseLong(flag.group(1)) : 0;
         }
     }
 }
