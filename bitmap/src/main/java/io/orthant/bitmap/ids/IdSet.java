@@ -342,6 +342,11 @@ public final class IdSet {
 
     /** Builds a set from IDs or whole chunks in ascending order. {@link #build()} resets it for reuse. */
     public static final class Builder {
+        /** Twice a part of a set of rows. */
+        private static final int MAX_POOLED_BYTES = 1 << 20;
+
+        private static final ThreadLocal<Builder> POOL = ThreadLocal.withInitial(Builder::new);
+
         private final ByteSink sink;
         private long cardinality;
         private long lastChunkIndex = -1;
@@ -362,6 +367,19 @@ public final class IdSet {
 
         public Builder(int capacityBytes) {
             sink = new ByteSink(capacityBytes);
+        }
+
+        /**
+         * Returns the calling thread's empty builder, whose buffer is reused. The caller must build its set before it calls
+         * anything else that may borrow it.
+         */
+        public static Builder borrow() {
+            if (POOL.get().sink.getArray().length > MAX_POOLED_BYTES) {
+                POOL.remove();
+            }
+            Builder builder = POOL.get();
+            builder.reset();
+            return builder;
         }
 
         /** Adds an ID that is not below any earlier one; a repeated ID is ignored. */
@@ -427,6 +445,10 @@ public final class IdSet {
             beginChunk(chunkIndex);
             cardinality += IdBlockEncoder.writeValues(sink, chunkIndex, values, count);
             return this;
+        }
+
+        public void addFullChunk(long chunkIndex) {
+            addEncodedChunk(chunkIndex, CHUNK_SIZE, EMPTY.bytes);
         }
 
         /** Adds the current chunk of {@code cursor}. */

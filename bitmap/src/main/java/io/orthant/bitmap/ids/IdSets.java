@@ -38,7 +38,7 @@ public final class IdSets {
 
     private static IdSet combine(IdSet leftSet, IdSet rightSet, Operator operator) {
         boolean isUnion = operator == Operator.UNION;
-        IdSet.Builder result = new IdSet.Builder(leftSet.getByteCount() + (isUnion ? rightSet.getByteCount() : 0));
+        IdSet.Builder result = IdSet.Builder.borrow();
         IdSet.Cursor left = leftSet.openCursor();
         IdSet.Cursor right = rightSet.openCursor();
         boolean hasLeft = left.next();

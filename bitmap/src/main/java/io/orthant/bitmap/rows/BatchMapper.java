@@ -49,6 +49,13 @@ final class BatchMapper {
         UpdateBatch.Builder result = new UpdateBatch.Builder(batch.getBytes().length);
         IdSet.Builder sortedRows = new IdSet.Builder();
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (update.getKind() == UpdateBatch.Kind.ADD && suppressed.isEmpty() && hasOnlyWholeTiles(update)) {
+                for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
+                    sortedRows.addChunk(findDirectTile(chunk), chunk);
+                }
+                result.appendWithIds(update, sortedRows);
+                continue;
+            }
             int firstSearch = nextSearch;
             mapIds(update, assignsRows(update));
             switch (update.getKind()) {
@@ -68,6 +75,19 @@ final class BatchMapper {
             }
         }
         return result.build();
+    }
+
+    /** Returns whether the chunks of {@code update} map to ascending tiles without retired rows, so that their bytes can be copied. */
+    private boolean hasOnlyWholeTiles(UpdateBatch.Cursor update) {
+        int previousTile = -1;
+        for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
+            int tile = findDirectTile(chunk);
+            if (tile <= previousTile || dictionary.getRetiredRows().hasRowsInTile(tile)) {
+                return false;
+            }
+            previousTile = tile;
+        }
+        return true;
     }
 
     private void mapIds(UpdateBatch.Cursor update, boolean assignsRows) {

@@ -135,7 +135,7 @@ public final class Renumbering implements AutoCloseable {
                 movedTiles.put(newTile, tile.copy());
             }
         }
-        IdSet.Builder movedRows = new IdSet.Builder();
+        IdSet.Builder movedRows = IdSet.Builder.borrow();
         movedTiles.forEach((newTile, tile) -> moveTile(tile, newTile, movedRows));
         return IdSets.unite(movedRows.build(), sorter.takeRows());
     }

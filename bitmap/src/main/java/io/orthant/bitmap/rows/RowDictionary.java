@@ -112,9 +112,18 @@ public final class RowDictionary {
                 cursor.forEachId(row -> entries.add(tiles.toEntry((int) row)));
             }
         }
-        IdSet.Builder directIds = new IdSet.Builder();
+        IdSet.Builder directIds = IdSet.Builder.borrow();
         directChunks.forEach(directIds::addChunk);
         return IdSets.unite(directIds.build(), listed.toIds(entries.build().toArray()));
+    }
+
+    /** Returns how many of {@code rows} have listed IDs, which {@link #toIds} maps one by one. */
+    public long countListedRows(IdSet rows) {
+        long count = 0;
+        for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
+            count += tiles.isDirect((int) tile.getChunkIndex()) ? 0 : tile.getCardinality();
+        }
+        return count;
     }
 
     /** Returns the ID of a row, or the position of its string; any number for a row without a user. */
@@ -157,7 +166,11 @@ public final class RowDictionary {
         return RowSet.ofTiles(tiles.getTileCount(), (fromTile, toTile) -> {
             IdSet.Builder rows = new IdSet.Builder();
             for (int tile = fromTile; tile < toTile; tile++) {
-                BitSet values = selectValues(tile, ids, entries);
+                if (tiles.isDirect(tile) && !retiredRows.hasRowsInTile(tile) && ids.contains(TileMap.toInterval(tiles.getChunk(tile)))) {
+rows.addFullChunk(tile);
+continue;
+}
+BitSet values = selectValues(tile, ids, entries);
                 if (!values.isEmpty()) {
                     values.andNot(BitSet.valueOf(retiredRows.getWords(tile)));
                     rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));

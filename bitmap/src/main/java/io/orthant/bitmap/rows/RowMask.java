@@ -36,7 +36,11 @@ final class RowMask {
         return tile < wordsByTile.length ? wordsByTile[tile] : NO_WORDS;
     }
 
-    boolean containsRow(int row) {
+    boolean hasRowsInTile(int tile) {
+return getWords(tile) != NO_WORDS;
+}
+
+boolean containsRow(int row) {
         int tile = row >>> TileMap.TILE_BITS;
         return tile < wordsByTile.length && ((wordsByTile[tile][(char) row >>> 6] >>> row) & 1) != 0;
     }

@@ -91,8 +91,7 @@ final class BlockCodec {
     }
 
     static IdSet readTiles(long handle, int fromTile, int toTile) {
-        long meanBytes = Blocks.getByteCount(handle) * (toTile - fromTile) / Blocks.getTileCount(handle);
-        IdSet.Builder rows = new IdSet.Builder((int) meanBytes + 8 * (toTile - fromTile));
+        IdSet.Builder rows = IdSet.Builder.borrow();
         switch (Blocks.getEncoding(handle)) {
             case BITSET -> {
                 long[] words = new long[IdSet.WORD_COUNT];

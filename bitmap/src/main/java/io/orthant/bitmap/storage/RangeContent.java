@@ -125,6 +125,18 @@ final class RangeContent {
         return !log.isSaved(Entries.getEditPosition(directory.findEntry(key)));
     }
 
+    /** Makes a tag cold if the files and the log reproduce it, and returns the bytes of the block that it released. */
+    long evictTag(TagKey key) {
+        long entry = directory.findEntry(key);
+        long block = Blocks.getBlock(Entries.getHandle(entry));
+        if (block == 0 || !log.isSaved(Entries.getRewritePosition(entry)) || key.isAlwaysResident()) {
+            return 0;
+        }
+        long byteCount = heap.getCapacity(block);
+        new TagEditor(heap).replaceBlock(directory.provideEntry(key), Blocks.COLD);
+        return byteCount;
+    }
+
     /** Forgets the keys of saved drops, once there are enough to pay for the scan. */
     void purgeDroppedKeys() {
         if (dropCount >= MIN_PURGED_KEY_COUNT) {

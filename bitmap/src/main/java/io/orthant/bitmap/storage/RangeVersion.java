@@ -1,5 +1,6 @@
 package io.orthant.bitmap.storage;
 
+import java.util.function.Function;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * without a lock. Reading it after the last release throws {@link IllegalStateException}.
  */
 public final class RangeVersion {
+    /** Finding a smaller tag in the files costs more than copying it. */
+    private static final int MIN_LARGE_TAG_BYTES = 16 << 10;
+
     private final RangeContent content;
     private final IdInterval interval;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -55,6 +59,20 @@ public final class RangeVersion {
         return tags.prefixes().contains("")
                 ? retain()
                 : new RangeVersion(getContent().forkTags(tags));
+    }
+
+    /**
+     * Returns an equal version that reads its large saved tags from the files, for the caller to release. Updates would
+     * otherwise copy most of the range within a second, since the large tags get most of them.
+     */
+    public RangeVersion retainWithoutLargeTags() {
+        RangeContent fork = getContent().fork();
+        for (TagKey key : fork.keys.toArray()) {
+            if (Blocks.getByteCount(fork.directory.getHandle(key)) >= MIN_LARGE_TAG_BYTES) {
+                fork.evictTag(key);
+            }
+        }
+        return new RangeVersion(fork);
     }
 
     /** Returns the version that the store would have after {@code switches}, for the caller to release. */
@@ -106,12 +124,25 @@ public final class RangeVersion {
                         - Entries.getAddSeconds(getContent().directory.findEntry(key)));
     }
 
-    /** Returns the members of {@code tag}, or null if it has over {@code maxRowCount} rows. A cold tag stays cold. */
-    public @Nullable IdSet readSmallTag(String tag, int maxRowCount) {
-        RowSet rows = getContent().readRows(TagKey.of(tag)).cacheSinglePart();
-        return rows.countRows(maxRowCount) > maxRowCount
-                ? null
-                : content.dictionary.toIds(content.createRowFilter().apply(rows).collectRows());
+    /**
+     * Returns a function from a tag to its members, or to null if they take over {@code maxBytes} as rows or have over {@code
+     * maxListedCount} listed IDs. Cold tags stay cold.
+     */
+    public Function<TagKey, @Nullable IdSet> createTagReader(int maxBytes, int maxListedCount) {
+        UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
+        return key -> {
+            RowSet rows = rowFilter.apply(content.readRows(key)).cacheSinglePart();
+            long byteCount = 0;
+            long listedCount = 0;
+            for (IdSet part : rows) {
+                byteCount += part.getByteCount();
+                listedCount += content.dictionary.countListedRows(part);
+                if (byteCount > maxBytes || listedCount > maxListedCount) {
+                    return null;
+                }
+            }
+            return content.dictionary.toIds(rows.collectRows());
+        };
     }
 
     public boolean hasTagWithPrefix(String prefix) {

@@ -1,5 +1,8 @@
 package io.orthant.server.backup;
 
+import org.jspecify.annotations.Nullable;
+import io.orthant.bitmap.storage.TagKey;
+import java.util.function.Function;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
@@ -44,10 +47,10 @@ public final class RangeFile {
     /** Full chunks encode to a few bytes but take time to apply; this many pairs equal 8 MiB of bitsets. */
     private static final long TARGET_BATCH_PAIRS = 1 << 26;
 
-    private static final int TAG_PAGE_SIZE = 4096;
+    
 
     /** At most 1 MiB of string IDs. */
-    private static final int MAX_SMALL_TAG_ROWS = 4000;
+    private static final int MAX_UNPAGED_LISTED_COUNT = 4000;
 
     /** Receives each batch of a file; it may throw to abandon the file. */
     public interface BatchHandler {
@@ -89,6 +92,8 @@ public final class RangeFile {
                 observer.handleBatch(batch);
                 output.writeInt(batch.getBytes().length);
                 output.write(batch.getBytes());
+                // One sync of the whole file would queue ahead of the log's for seconds.
+                channel.force(false);
                 SlicedThread.chargeBytes(batch.getBytes().length);
             });
             output.writeInt(0);
@@ -135,14 +140,10 @@ public final class RangeFile {
 
     private ContentCounts writeBatches() throws IOException {
         writeSet(Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, new Expression.All());
-        String fromTag = null;
-        do {
-            List<String> tags = version.listTags("", fromTag, TAG_PAGE_SIZE + 1);
-            for (String tag : tags.subList(0, Math.min(tags.size(), TAG_PAGE_SIZE))) {
-                writeTag(tag);
-            }
-            fromTag = tags.size() > TAG_PAGE_SIZE ? tags.getLast() : null;
-        } while (fromTag != null);
+        Function<TagKey, @Nullable IdSet> reader = interval.contains(version.getInterval()) ? version.createTagReader(TARGET_BATCH_BYTES, MAX_UNPAGED_LISTED_COUNT) : _ -> null;
+        for (TagKey key : version.listKeys("")) {
+            writeTag(key.toString(), reader.apply(key));
+        }
         for (Iterator<IdSet> parts =
                         SuppressionList.streamUsers(version, interval).iterator();
                 parts.hasNext(); ) {
@@ -152,9 +153,8 @@ public final class RangeFile {
         return counts;
     }
 
-    /** Most tags are small, and for them paging through intervals would cost far more than their members. */
-    private void writeTag(String tag) throws IOException {
-        IdSet members = interval.contains(version.getInterval()) ? version.readSmallTag(tag, MAX_SMALL_TAG_ROWS) : null;
+    /** Pages through the tag's intervals only if {@code members} is null, since that costs a small tag as much as a bitset. */
+    private void writeTag(String tag, @Nullable IdSet members) throws IOException {
         if (members == null) {
             writeSet(Kind.ADD, tag, new Expression.Tag(tag));
         } else {
