@@ -1,5 +1,6 @@
 package io.orthant.bitmap.memory;
 
+import java.util.ArrayDeque;
 import io.orthant.bitmap.kernel.Memory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +54,12 @@ final class BlockAllocator {
     /** A fuller region is not worth evacuating. */
     private static final int MIN_FREE_DIVISOR = 16;
 
+    /** Empty regions take at most this fraction of the memory. */
+    private static final int SPARE_DIVISOR = 32;
+
+    /** What updates copy between two refills while a reader holds a hot range. */
+    private static final long MAX_SPARE_BYTES = 32 << 20;
+
     static final class Region {
         final long address;
         final long byteCount;
@@ -68,6 +75,11 @@ final class BlockAllocator {
     private final long[] freeLists = new long[(Integer.SIZE - CLASS_BITS + 1) << CLASS_BITS];
     private final BitSet nonEmptyClasses = new BitSet();
     private final NavigableMap<Long, Region> regions = new TreeMap<>();
+
+    /** Empty regions whose pages are mapped. They count as reserved. */
+    private final ArrayDeque<Region> spareRegions = new ArrayDeque<>();
+
+    private long maxSpareBytes;
 
     /** The first and the last byte of each region under evacuation, ascending. */
     private volatile long[] evacuatedBounds = {};
@@ -96,14 +108,51 @@ final class BlockAllocator {
         if (freeLists[sizeClass] == 0 || getSize(freeLists[sizeClass]) < size) {
             sizeClass = nonEmptyClasses.nextSetBit(sizeClass + 1);
         }
-        return sizeClass < 0 ? 0 : takeBlock(freeLists[sizeClass], size);
+        if (sizeClass >= 0) {
+            return takeBlock(freeLists[sizeClass], size);
+        }
+        Region spare = spareRegions.peek();
+        return spare != null && toBytes(size) + TRAILER_BYTES <= spare.byteCount ? allocateInNewRegion(takeSpareRegion(), byteCount) : 0;
+    }
+
+    /** Frees the spare regions that exceed {@code budgetBytes} or their share, and returns whether another one would fit. */
+    boolean trimSpareRegions(long budgetBytes) {
+        long roomBytes = budgetBytes - (getReservedBytes() - getSpareBytes());
+        maxSpareBytes = Math.clamp(Math.min(roomBytes, getUsedBytes() / SPARE_DIVISOR), 0, MAX_SPARE_BYTES);
+        while (getSpareBytes() > maxSpareBytes) {
+            Region region = takeSpareRegion();
+            Regions.free(region.address, region.byteCount);
+        }
+        return getSpareBytes() + computeRegionBytes() <= maxSpareBytes;
+    }
+
+    /** Takes over an empty region that is not counted as reserved, and frees it unless it fits among the spare ones. */
+    void offerSpareRegion(Region region) {
+        if (region.byteCount == computeRegionBytes() && getSpareBytes() + region.byteCount <= maxSpareBytes) {
+            spareRegions.push(region);
+            reservedBytes.addAndGet(region.byteCount);
+        } else {
+            Regions.free(region.address, region.byteCount);
+        }
+    }
+
+    private Region takeSpareRegion() {
+        reservedBytes.addAndGet(-spareRegions.element().byteCount);
+        return spareRegions.pop();
+    }
+
+    private long getSpareBytes() {
+        return spareRegions.stream().mapToLong(region -> region.byteCount).sum();
+    }
+
+    private long computeRegionBytes() {
+        long maxBytes = Math.max(USUAL_REGION_BYTES, getReservedBytes() / USUAL_REGION_COUNT);
+        return Long.highestOneBit(Math.clamp(getReservedBytes() / 2, MIN_REGION_BYTES, maxBytes));
     }
 
     /** Maps a region that can hold a block of {@code byteCount}. Any thread may call it. */
     Region createRegion(long byteCount) {
-        long maxBytes = Math.max(USUAL_REGION_BYTES, getReservedBytes() / USUAL_REGION_COUNT);
-        long regionBytes = Long.highestOneBit(Math.clamp(getReservedBytes() / 2, MIN_REGION_BYTES, maxBytes));
-        regionBytes = Math.max(regionBytes, Regions.roundToPages(toBytes(toUnits(byteCount)) + TRAILER_BYTES));
+long regionBytes = Math.max(computeRegionBytes(), Regions.roundToPages(toBytes(toUnits(byteCount)) + TRAILER_BYTES));
         long address = Regions.allocate(regionBytes);
         Native.fill(address, UNIT_BYTES, 0);
         Native.fill(address + regionBytes - TRAILER_BYTES, TRAILER_BYTES, 0);
@@ -215,6 +264,7 @@ final class BlockAllocator {
     }
 
     void freeAll() {
+trimSpareRegions(0);
         regions.values().forEach(region -> Regions.free(region.address, region.byteCount));
         regions.clear();
         usedBytes.set(0);
@@ -246,7 +296,7 @@ final class BlockAllocator {
         setEvacuated(region, false);
         regions.remove(region.address);
         reservedBytes.addAndGet(-region.byteCount);
-        Regions.free(region.address, region.byteCount);
+offerSpareRegion(region);
     }
 
     private void linkBlock(long block, int size) {

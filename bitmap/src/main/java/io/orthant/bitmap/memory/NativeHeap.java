@@ -53,6 +53,21 @@ public final class NativeHeap implements AutoCloseable {
         return block;
     }
 
+    /** Maps a few regions in advance, so that an update on the event loop does not wait for page faults. */
+    public void refillSpareRegions() {
+        while (needsSpareRegion()) {
+            BlockAllocator.Region region = allocator.createRegion(0);
+            Native.fill(region.address, region.byteCount, 0);
+            synchronized (this) {
+                allocator.offerSpareRegion(region);
+            }
+        }
+    }
+
+    private synchronized boolean needsSpareRegion() {
+        return allocator.trimSpareRegions(budgetBytes);
+    }
+
     public void retain(long block) {
         changeReferenceCount(block, 1);
     }

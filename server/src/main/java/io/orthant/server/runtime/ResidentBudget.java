@@ -58,7 +58,8 @@ public record ResidentBudget(Path root, long totalBytes, long maxHeapBytes) {
         NativeHeap heap = environment.nativeHeap();
         heap.setBudgetBytes(
                 computeBudget(heap.getUsedBytes(), Runtime.getRuntime().totalMemory()));
-        if (heap.getReservedBytes() > heap.getBudgetBytes()) {
+        heap.refillSpareRegions();
+if (heap.getReservedBytes() > heap.getBudgetBytes()) {
             heap.releaseFreePages();
         }
         Runnable next = () -> environment.workers().execute(Workers.Priority.WRITE, () -> updateBudget(environment));
