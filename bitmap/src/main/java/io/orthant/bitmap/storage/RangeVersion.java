@@ -184,6 +184,11 @@ public final class RangeVersion {
 
     /** Returns a hash of all tags, also the internal ones, that does not depend on row numbers. Reads all. */
     public long computeDigest() {
+return computeDigest(() -> {});
+}
+
+/** Like {@link #computeDigest()}, and calls {@code pause} after each part of a tag. */
+public long computeDigest(Runnable pause) {
         UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
         long sum = 0;
         for (TagKey key : content.keys.toArray()) {
@@ -192,6 +197,7 @@ public final class RangeVersion {
                 long digest = 0;
                 for (IdSet part : rows) {
                     digest += content.dictionary.digestRows(part);
+pause.run();
                 }
                 for (byte next : key.getName()) {
                     digest = Long.rotateLeft((digest ^ next) * 0x9E3779B97F4A7C15L, 29) + 1;

@@ -128,8 +128,22 @@ final class BackupWorker {
         Execution execution = new Execution(request.taskId());
         executions.put(request.taskId(), execution);
         scheduleExpiry(execution);
-        RangeVersion version =
-                request.task() instanceof WriteTask write ? queries.takePinnedVersion(write.pin()) : null;
+        RangeVersion pinned = request.task() instanceof WriteTask write ? queries.takePinnedVersion(write.pin()) : null;
+if (pinned == null) {
+  submitTask(nodeId, request, null, execution);
+} else {
+  // Not as bulk work: until the large tags are released, updates copy them.
+  environment.workers().execute(Workers.Priority.WRITE, () -> {
+    RangeVersion version = pinned.retainWithoutLargeTags();
+    pinned.release();
+    submitTask(nodeId, request, version, execution);
+  });
+}
+return execution;
+}
+
+/** Takes over {@code version}. */
+private void submitTask(String nodeId, TaskRequest request, @Nullable RangeVersion version, Execution execution) {
         threads.execute(() -> environment
                 .workers()
                 .getScheduler()
@@ -144,7 +158,6 @@ final class BackupWorker {
                         transport.send(nodeId, Transport.Lane.INTERACTIVE, status);
                     });
                 }));
-        return execution;
     }
 
     private void scheduleExpiry(Execution execution) {

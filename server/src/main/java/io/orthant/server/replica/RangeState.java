@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.server.runtime.SlicedThread;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
@@ -31,7 +32,7 @@ final class RangeState {
         /** Its receiver must release {@code version}. */
         record DigestDue(RangeVersion version, TagImage tags) implements Result {
             long computeDigest() {
-                return version.computeDigest() + tags.computeDigest();
+                return version.computeDigest(SlicedThread::yieldIfDue) + tags.computeDigest();
             }
         }
     }
