@@ -46,8 +46,8 @@ final class ConnectionPool implements AutoCloseable {
 
     /** A null {@code sslContext} means the JDK's default, which is loaded only if a URL needs it. */
     ConnectionPool(@Nullable SSLContext sslContext, SharedEventLoops sharedLoops) {
- this.sharedLoops = sharedLoops;
- eventLoops = sharedLoops.acquire();
+        this.sharedLoops = sharedLoops;
+        eventLoops = sharedLoops.acquire();
         this.sslContext = sslContext;
     }
 

@@ -32,14 +32,14 @@ final class HttpTransport implements AutoCloseable {
 
     private final ConnectionPool interactivePool;
 
-/** Long requests would otherwise take the open connections, and leave counts to open new ones. */
-private final ConnectionPool bulkPool;
+    /** Long requests would otherwise take the open connections, and leave counts to open new ones. */
+    private final ConnectionPool bulkPool;
 
     private final @Nullable String authorization;
 
     HttpTransport(ClientOptions options) {
         interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE);
-bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK);
+        bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK);
         authorization = options.token == null ? null : "Bearer " + options.token;
     }
 
@@ -47,7 +47,7 @@ bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK);
     CompletableFuture<byte[]> send(URI url, Request request, Duration timeout) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         ConnectionPool pool = request.kind().isInteractive() ? interactivePool : bulkPool;
-pool.acquire(url).whenComplete((connection, failure) -> {
+        pool.acquire(url).whenComplete((connection, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(failure);
                 return;
@@ -117,7 +117,7 @@ pool.acquire(url).whenComplete((connection, failure) -> {
     @Override
     public void close() {
         interactivePool.close();
-bulkPool.close();
+        bulkPool.close();
     }
 
     private HttpRequest createRequest(URI url, Request request) {

@@ -385,7 +385,8 @@ public final class OrthantClient implements AutoCloseable {
 
     public IdType getIdType() {
         // A release without string IDs omits the field.
-return Objects.requireNonNullElse(get("/v1/cluster", ClusterResponse.class).idType(), IdType.INTEGER);
+        return Objects.requireNonNullElse(
+                get("/v1/cluster", ClusterResponse.class).idType(), IdType.INTEGER);
     }
 
     public List<RangeInfo> getRanges() {

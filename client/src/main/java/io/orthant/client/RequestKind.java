@@ -28,10 +28,10 @@ enum RequestKind {
     }
 
     boolean isInteractive() {
-return this == COUNT || this == UPDATE;
-}
+        return this == COUNT || this == UPDATE;
+    }
 
-boolean isQuery() {
+    boolean isQuery() {
         return this == COUNT || this == SCAN;
     }
 }

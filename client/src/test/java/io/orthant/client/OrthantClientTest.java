@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,6 +83,22 @@ class OrthantClientTest {
             assertThat(idCount).isEqualTo(40_000);
             assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo(text);
         }
+    }
+
+    @Test
+    void keepsTheConnectionsOfCountsFromOtherRequests() throws IOException {
+        List<Integer> ports = new CopyOnWriteArrayList<>();
+        OrthantClient client = connect(startNode((exchange, body) -> {
+            ports.add(exchange.getRemoteAddress().getPort());
+            COUNT.handle(exchange, body);
+        }));
+
+        client.count("a");
+        client.openExportStream("a", ExportFormat.ROARING64, QueryOptions.DEFAULT)
+                .close();
+        client.count("a");
+
+        assertThat(ports.get(2)).isEqualTo(ports.get(0)).isNotEqualTo(ports.get(1));
     }
 
     @Test

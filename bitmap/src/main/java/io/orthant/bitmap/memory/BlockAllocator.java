@@ -1,7 +1,7 @@
 package io.orthant.bitmap.memory;
 
-import java.util.ArrayDeque;
 import io.orthant.bitmap.kernel.Memory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -112,7 +112,9 @@ final class BlockAllocator {
             return takeBlock(freeLists[sizeClass], size);
         }
         Region spare = spareRegions.peek();
-        return spare != null && toBytes(size) + TRAILER_BYTES <= spare.byteCount ? allocateInNewRegion(takeSpareRegion(), byteCount) : 0;
+        return spare != null && toBytes(size) + TRAILER_BYTES <= spare.byteCount
+                ? allocateInNewRegion(takeSpareRegion(), byteCount)
+                : 0;
     }
 
     /** Frees the spare regions that exceed {@code budgetBytes} or their share, and returns whether another one would fit. */
@@ -152,7 +154,8 @@ final class BlockAllocator {
 
     /** Maps a region that can hold a block of {@code byteCount}. Any thread may call it. */
     Region createRegion(long byteCount) {
-long regionBytes = Math.max(computeRegionBytes(), Regions.roundToPages(toBytes(toUnits(byteCount)) + TRAILER_BYTES));
+        long regionBytes =
+                Math.max(computeRegionBytes(), Regions.roundToPages(toBytes(toUnits(byteCount)) + TRAILER_BYTES));
         long address = Regions.allocate(regionBytes);
         Native.fill(address, UNIT_BYTES, 0);
         Native.fill(address + regionBytes - TRAILER_BYTES, TRAILER_BYTES, 0);
@@ -264,7 +267,7 @@ long regionBytes = Math.max(computeRegionBytes(), Regions.roundToPages(toBytes(t
     }
 
     void freeAll() {
-trimSpareRegions(0);
+        trimSpareRegions(0);
         regions.values().forEach(region -> Regions.free(region.address, region.byteCount));
         regions.clear();
         usedBytes.set(0);
@@ -296,7 +299,7 @@ trimSpareRegions(0);
         setEvacuated(region, false);
         regions.remove(region.address);
         reservedBytes.addAndGet(-region.byteCount);
-offerSpareRegion(region);
+        offerSpareRegion(region);
     }
 
     private void linkBlock(long block, int size) {

@@ -166,11 +166,13 @@ public final class RowDictionary {
         return RowSet.ofTiles(tiles.getTileCount(), (fromTile, toTile) -> {
             IdSet.Builder rows = new IdSet.Builder();
             for (int tile = fromTile; tile < toTile; tile++) {
-                if (tiles.isDirect(tile) && !retiredRows.hasRowsInTile(tile) && ids.contains(TileMap.toInterval(tiles.getChunk(tile)))) {
-rows.addFullChunk(tile);
-continue;
-}
-BitSet values = selectValues(tile, ids, entries);
+                if (tiles.isDirect(tile)
+                        && !retiredRows.hasRowsInTile(tile)
+                        && ids.contains(TileMap.toInterval(tiles.getChunk(tile)))) {
+                    rows.addFullChunk(tile);
+                    continue;
+                }
+                BitSet values = selectValues(tile, ids, entries);
                 if (!values.isEmpty()) {
                     values.andNot(BitSet.valueOf(retiredRows.getWords(tile)));
                     rows.addChunk(tile, Arrays.copyOf(values.toLongArray(), IdSet.WORD_COUNT));

@@ -36,11 +36,12 @@ final class RowMask {
         return tile < wordsByTile.length ? wordsByTile[tile] : NO_WORDS;
     }
 
+    @SuppressWarnings("ReferenceEquality") // NO_WORDS is a sentinel.
     boolean hasRowsInTile(int tile) {
-return getWords(tile) != NO_WORDS;
-}
+        return getWords(tile) != NO_WORDS;
+    }
 
-boolean containsRow(int row) {
+    boolean containsRow(int row) {
         int tile = row >>> TileMap.TILE_BITS;
         return tile < wordsByTile.length && ((wordsByTile[tile][(char) row >>> 6] >>> row) & 1) != 0;
     }

@@ -7,17 +7,17 @@ final class EvictionClock {
     /** Visits each tag at most once, until about {@code targetBytes} are evicted. Returns the evicted bytes. */
     long evictTags(RangeContent content, long targetBytes) {
         TagKey[] keys = content.keys.toArray();
-        
+
         long evictedBytes = 0;
         for (int step = 0; step < keys.length && evictedBytes < targetBytes; step++) {
             nextPosition %= keys.length;
             TagKey key = keys[nextPosition++];
             long entry = content.directory.findEntry(key);
-            
+
             if (Entries.isAccessed(entry)) {
                 Entries.setAccessed(entry, false);
             } else {
-evictedBytes += content.evictTag(key);
+                evictedBytes += content.evictTag(key);
             }
         }
         return evictedBytes;

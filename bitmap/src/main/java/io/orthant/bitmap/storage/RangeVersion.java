@@ -1,6 +1,5 @@
 package io.orthant.bitmap.storage;
 
-import java.util.function.Function;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
@@ -10,6 +9,7 @@ import io.orthant.bitmap.rows.RowSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -184,11 +184,11 @@ public final class RangeVersion {
 
     /** Returns a hash of all tags, also the internal ones, that does not depend on row numbers. Reads all. */
     public long computeDigest() {
-return computeDigest(() -> {});
-}
+        return computeDigest(() -> {});
+    }
 
-/** Like {@link #computeDigest()}, and calls {@code pause} after each part of a tag. */
-public long computeDigest(Runnable pause) {
+    /** Like {@link #computeDigest()}, and calls {@code pause} after each part of a tag. */
+    public long computeDigest(Runnable pause) {
         UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
         long sum = 0;
         for (TagKey key : content.keys.toArray()) {
@@ -197,7 +197,7 @@ public long computeDigest(Runnable pause) {
                 long digest = 0;
                 for (IdSet part : rows) {
                     digest += content.dictionary.digestRows(part);
-pause.run();
+                    pause.run();
                 }
                 for (byte next : key.getName()) {
                     digest = Long.rotateLeft((digest ^ next) * 0x9E3779B97F4A7C15L, 29) + 1;

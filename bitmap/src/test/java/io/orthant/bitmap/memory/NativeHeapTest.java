@@ -25,6 +25,23 @@ class NativeHeapTest {
     }
 
     @Test
+    void allocatesInSpareRegionsAndFreesThemAboveTheBudget() {
+        try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE)) {
+            heap.allocate(256 << 20);
+            long initialBytes = heap.getReservedBytes();
+            heap.refillSpareRegions();
+            assertThat(heap.getReservedBytes()).isEqualTo(initialBytes + (8 << 20));
+
+            heap.allocate(3 << 20);
+            assertThat(heap.getReservedBytes()).isEqualTo(initialBytes + (8 << 20));
+
+            heap.setBudgetBytes(initialBytes);
+            heap.refillSpareRegions();
+            assertThat(heap.getReservedBytes()).isEqualTo(initialBytes + (4 << 20));
+        }
+    }
+
+    @Test
     void keepsBlocksApartAndReturnsEmptyRegions() {
         SplittableRandom random = new SplittableRandom(1);
         try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE)) {

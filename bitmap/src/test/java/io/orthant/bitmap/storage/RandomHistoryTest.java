@@ -92,7 +92,9 @@ class RandomHistoryTest {
                     store.getHeap().evacuateRegions(Long.MAX_VALUE);
                     store.moveEvacuatedTags();
                     oldVersion.release();
-                    oldVersion = store.getVersion().retain();
+                    oldVersion = random.nextBoolean()
+                            ? store.getVersion().retain()
+                            : store.getVersion().retainWithoutLargeTags();
                     oldModel = model.slice(IdInterval.ALL);
                 }
                 default -> applyBatch();
@@ -235,6 +237,9 @@ class RandomHistoryTest {
                             .ids())
                     .isEqualTo(IdSet.of(members));
             if (version.hasTag(tag)) {
+                assertThat(version.createTagReader(Integer.MAX_VALUE, Integer.MAX_VALUE)
+                                .apply(TagKey.of(tag)))
+                        .isEqualTo(IdSet.of(members));
                 Stores.apply(rebuilt, Kind.ADD, tag, members);
                 assertThat(version.getIdleSeconds(TagKey.of(tag), 1000 * clockSeconds))
                         .isEqualTo(clockSeconds - expected.addSecondsByTag.get(tag));

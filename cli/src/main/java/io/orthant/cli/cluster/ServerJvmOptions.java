@@ -1,6 +1,5 @@
 package io.orthant.cli.cluster;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Selects the lines of {@code server-jvm.options} for a node. {@code bin/orthant} runs it as a program. */
 public final class ServerJvmOptions {
@@ -48,14 +48,18 @@ public final class ServerJvmOptions {
     /** Returns the options that precede {@code userOptions}. */
     static List<String> selectOptions(List<String> userOptions) throws IOException {
         long heapBytes = getHeapBytes(userOptions);
- boolean usesG1 = userOptions.stream().noneMatch(OTHER_COLLECTOR.asMatchPredicate()) && heapBytes < MIN_LARGE_HEAP_BYTES;
- Stream<String> softLimit = usesG1 ? Stream.empty() : Stream.of("-XX:SoftMaxHeapSize=" + (long) (SOFT_HEAP_SHARE * (double) heapBytes));
+        boolean usesG1 =
+                userOptions.stream().noneMatch(OTHER_COLLECTOR.asMatchPredicate()) && heapBytes < MIN_LARGE_HEAP_BYTES;
+        Stream<String> softLimit = usesG1
+                ? Stream.empty()
+                : Stream.of("-XX:SoftMaxHeapSize=" + (long) (SOFT_HEAP_SHARE * (double) heapBytes));
         try (InputStream file =
                 Objects.requireNonNull(ServerJvmOptions.class.getResourceAsStream("/server-jvm.options"))) {
-            Stream<String> fileOptions = new String(file.readAllBytes(), UTF_8).lines()
+            Stream<String> fileOptions = new String(file.readAllBytes(), UTF_8)
+                    .lines()
                     .map(line -> usesG1 ? line.replaceFirst("^" + SMALL_HEAP_PREFIX, "") : line)
                     .filter(line -> line.startsWith("-"));
-return Stream.concat(softLimit, fileOptions).toList();
+            return Stream.concat(softLimit, fileOptions).toList();
         }
     }
 
@@ -63,11 +67,11 @@ return Stream.concat(softLimit, fileOptions).toList();
         List<String> heapOptions =
                 userOptions.stream().filter(HEAP_OPTION.asMatchPredicate()).toList();
         Long heapBytes = HEAP_BYTES_BY_OPTIONS.get(heapOptions);
-if (heapBytes == null) {
-heapBytes = probeHeapBytes(heapOptions);
-HEAP_BYTES_BY_OPTIONS.put(heapOptions, heapBytes);
-}
-return heapBytes;
+        if (heapBytes == null) {
+            heapBytes = probeHeapBytes(heapOptions);
+            HEAP_BYTES_BY_OPTIONS.put(heapOptions, heapBytes);
+        }
+        return heapBytes;
     }
 
     /** Asks a JVM, which knows the units, the precedence and the default. The node itself reports an invalid option. */

@@ -25,5 +25,6 @@ class ServerJvmOptionsTest {
 
         assertThat(options).contains("-XX:+ExitOnOutOfMemoryError").allMatch(option -> option.startsWith("-"));
         assertThat(options.contains("-XX:+UseG1GC")).isEqualTo(expectsG1);
+        assertThat(options.getFirst().startsWith("-XX:SoftMaxHeapSize=")).isNotEqualTo(expectsG1);
     }
 }

@@ -129,21 +129,21 @@ final class BackupWorker {
         executions.put(request.taskId(), execution);
         scheduleExpiry(execution);
         RangeVersion pinned = request.task() instanceof WriteTask write ? queries.takePinnedVersion(write.pin()) : null;
-if (pinned == null) {
-  submitTask(nodeId, request, null, execution);
-} else {
-  // Not as bulk work: until the large tags are released, updates copy them.
-  environment.workers().execute(Workers.Priority.WRITE, () -> {
-    RangeVersion version = pinned.retainWithoutLargeTags();
-    pinned.release();
-    submitTask(nodeId, request, version, execution);
-  });
-}
-return execution;
-}
+        if (pinned == null) {
+            submitTask(nodeId, request, null, execution);
+        } else {
+            // Not as bulk work: until the large tags are released, updates copy them.
+            environment.workers().execute(Workers.Priority.WRITE, () -> {
+                RangeVersion version = pinned.retainWithoutLargeTags();
+                pinned.release();
+                submitTask(nodeId, request, version, execution);
+            });
+        }
+        return execution;
+    }
 
-/** Takes over {@code version}. */
-private void submitTask(String nodeId, TaskRequest request, @Nullable RangeVersion version, Execution execution) {
+    /** Takes over {@code version}. */
+    private void submitTask(String nodeId, TaskRequest request, @Nullable RangeVersion version, Execution execution) {
         threads.execute(() -> environment
                 .workers()
                 .getScheduler()

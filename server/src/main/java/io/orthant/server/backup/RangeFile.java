@@ -1,8 +1,5 @@
 package io.orthant.server.backup;
 
-import org.jspecify.annotations.Nullable;
-import io.orthant.bitmap.storage.TagKey;
-import java.util.function.Function;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
@@ -13,6 +10,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SuppressionList;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.SlicedThread;
@@ -28,7 +26,8 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Iterator;
-import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file of one range in a backup: a magic that includes the format version, then length-prefixed {@link UpdateBatch}es
@@ -46,8 +45,6 @@ public final class RangeFile {
 
     /** Full chunks encode to a few bytes but take time to apply; this many pairs equal 8 MiB of bitsets. */
     private static final long TARGET_BATCH_PAIRS = 1 << 26;
-
-    
 
     /** At most 1 MiB of string IDs. */
     private static final int MAX_UNPAGED_LISTED_COUNT = 4000;
@@ -140,7 +137,9 @@ public final class RangeFile {
 
     private ContentCounts writeBatches() throws IOException {
         writeSet(Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, new Expression.All());
-        Function<TagKey, @Nullable IdSet> reader = interval.contains(version.getInterval()) ? version.createTagReader(TARGET_BATCH_BYTES, MAX_UNPAGED_LISTED_COUNT) : _ -> null;
+        Function<TagKey, @Nullable IdSet> reader = interval.contains(version.getInterval())
+                ? version.createTagReader(TARGET_BATCH_BYTES, MAX_UNPAGED_LISTED_COUNT)
+                : _ -> null;
         for (TagKey key : version.listKeys("")) {
             writeTag(key.toString(), reader.apply(key));
         }

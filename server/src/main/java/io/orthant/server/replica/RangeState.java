@@ -1,6 +1,5 @@
 package io.orthant.server.replica;
 
-import io.orthant.server.runtime.SlicedThread;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
@@ -14,6 +13,7 @@ import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.SlicedThread;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;

@@ -59,7 +59,7 @@ public record ResidentBudget(Path root, long totalBytes, long maxHeapBytes) {
         heap.setBudgetBytes(
                 computeBudget(heap.getUsedBytes(), Runtime.getRuntime().totalMemory()));
         heap.refillSpareRegions();
-if (heap.getReservedBytes() > heap.getBudgetBytes()) {
+        if (heap.getReservedBytes() > heap.getBudgetBytes()) {
             heap.releaseFreePages();
         }
         Runnable next = () -> environment.workers().execute(Workers.Priority.WRITE, () -> updateBudget(environment));
