@@ -1,6 +1,8 @@
 package io.orthant.testkit.faults;
 
 import io.netty.handler.ssl.JdkSslContext;
+import java.util.concurrent.atomic.LongAdder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.orthant.benchmarks.load.BenchmarkRun;
@@ -62,13 +64,12 @@ final class CompetingWork implements AutoCloseable {
             .mapToObj(threshold -> "AT_LEAST(" + threshold + ", t*)")
             .toList();
 
-    private static final Pattern COUNT_FIELD = Pattern.compile("\"count\": ?(\\d+)");
-
     private final TestCluster cluster;
     private final BenchmarkRun run;
     private final @Nullable String token;
     private final OrthantClient client;
     private final List<String> failures = new CopyOnWriteArrayList<>();
+    private volatile double overloadGoodput;
 
     CompetingWork(TestCluster cluster, BenchmarkRun run) throws IOException {
         this.cluster = cluster;
@@ -137,40 +138,32 @@ final class CompetingWork implements AutoCloseable {
         return busyMillis;
     }
 
-    /**
-     * The cluster may refuse these counts, but those that it answers are checked. They ignore {@code Retry-After}, and have
-     * their own I/O threads: the Java client's are shared, so their TLS handshakes would delay the measured requests.
-     */
+    /** The cluster may refuse these counts, but those that it answers are checked. */
     void sendOverload(QueryGenerator queries, double countsPerSecond) throws IOException {
-        List<String> urls = cluster.getUrls();
-        try (HttpClient http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .sslContext(createSslContext())
-                .executor(Executors.newVirtualThreadPerTaskExecutor())
-                .build()) {
+        long endNanos = System.nanoTime() + Duration.ofSeconds(DURATION_SECONDS).toNanos();
+        LongAdder answerCount = new LongAdder();
+        SslContext tls = token == null ? null : createSslContextBuilder().build();
+        try (OverloadClient overloader = new OverloadClient(cluster.getUrls(), tls, token)) {
             sendAtRate(countsPerSecond, index -> {
                 Query query = queries.generateQuery(index);
-                run.recordAnswer(query, () -> tryCount(http, urls.get(index % urls.size()), query));
+                Long count = run.recordAnswer(query, () -> overloader.tryCount(index, query.toExpression()));
+                if (count != null && System.nanoTime() < endNanos) {
+                    answerCount.increment();
+                }
             });
         }
+        overloadGoodput = answerCount.doubleValue() / DURATION_SECONDS;
     }
 
-    private @Nullable Long tryCount(HttpClient http, String url, Query query) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + "/v1/count"))
-                .POST(BodyPublishers.ofString("{\"expression\": \"" + query.toExpression() + "\"}"));
-        if (token != null) {
-            request.header("Authorization", "Bearer " + token);
-        }
-        return http.sendAsync(request.build(), BodyHandlers.ofString())
-                .thenApply(response -> COUNT_FIELD.matcher(response.body()))
-                .handle((matcher, failure) -> failure == null && matcher.find() ? Long.valueOf(matcher.group(1)) : null)
-                .join();
+    /** Returns the counts per second that were answered while the last {@link #sendOverload} was sending. */
+    double getOverloadGoodput() {
+        return overloadGoodput;
     }
 
     void stallUploads() throws IOException {
         List<Socket> sockets = new ArrayList<>();
         SocketFactory factory =
-                token == null ? SocketFactory.getDefault() : createSslContext().getSocketFactory();
+                token == null ? SocketFactory.getDefault() : ((JdkSslContext) createSslContextBuilder().sslProvider(SslProvider.JDK).build()).context().getSocketFactory();
         try {
             for (URI url : cluster.getUrls().stream().map(URI::create).toList()) {
                 String request = "POST /v1/import?format=csv HTTP/1.1\r\nHost: " + url.getAuthority()
@@ -228,14 +221,14 @@ final class CompetingWork implements AutoCloseable {
         }
     }
 
-    private SSLContext createSslContext() throws IOException {
+    private SslContextBuilder createSslContextBuilder() {
         Path security = cluster.getLauncher().getSecurityDirectory();
-        SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+        SslContextBuilder builder = SslContextBuilder.forClient();
         if (security != null) {
             builder.trustManager(
                     security.resolve(SecurityDirectory.CA_CERTIFICATE).toFile());
         }
-        return ((JdkSslContext) builder.build()).context();
+        return builder;
     }
 
     /** Skips a request while {@link #MAX_IN_FLIGHT} others are unanswered, and returns after the last reply. */

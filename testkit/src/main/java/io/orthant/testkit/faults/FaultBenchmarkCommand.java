@@ -189,7 +189,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                     measurement,
                     player.getEvents()
                             .subList(firstEventIndex, player.getEvents().size()),
-                    failures.size());
+                    failures.size(), competitor.getOverloadGoodput());
             Files.writeString(workDirectory.resolve("summary.txt"), summary.getText());
             report.printMeasurement(measurement);
             report.printEvents(measurement, player.getEvents());

@@ -17,7 +17,7 @@ final class ScenarioSummary {
             new StringBuilder("scenario: failed requests, worst 10 s p99 | event: seconds, p99, x steady, max\n");
     private double steadyP99 = Double.NaN;
 
-    void addScenario(Scenario scenario, Measurement measurement, List<Event> events, int otherFailureCount) {
+    void addScenario(Scenario scenario, Measurement measurement, List<Event> events, int otherFailureCount, double overloadGoodput) {
         Samples counts = measurement.getSamples(RequestKind.COUNT);
         double seconds = measurement.settings().durationSeconds();
         LatencySummary whole = measurement.summarize(RequestKind.COUNT);
@@ -45,6 +45,9 @@ final class ScenarioSummary {
             double to = event.toEpochSeconds() - measurement.startEpochSeconds();
             String name = event.name().equals(scenario.getLabel()) ? "event" : event.name();
             appendPeriod(to > seconds ? name + " (outlasted the load)" : name, to - from, counts.summarize(from, to));
+        }
+        if (scenario == Scenario.OVERLOAD) {
+            text.append(String.format(Locale.ROOT, " | second client: %.0f counts/s answered", overloadGoodput));
         }
         if (bursts.requestCount() > 0) {
             text.append(String.format(Locale.ROOT, " | bursts: p99 %.0f", bursts.p99()));
