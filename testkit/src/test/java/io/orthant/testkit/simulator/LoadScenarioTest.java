@@ -6,6 +6,7 @@ import io.orthant.server.trace.Stage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Latencies are in simulated time, so they are deterministic. */
 class LoadScenarioTest {
@@ -22,14 +23,15 @@ class LoadScenarioTest {
         assertThat(report.counts.getQuantileMillis(0.99)).as("%s", report).isLessThan(250);
     }
 
-    @Test
-    void overloadRefusesOnlyTheClientThatCausesIt() {
-        LoadReport report = LoadScenario.OVERLOADING_CLIENT.measure(1, 9);
+    @ParameterizedTest
+    @ValueSource(ints = {9, CLUSTER_SIZE})
+    void overloadRefusesOnlyTheClientThatCausesIt(int nodeCount) {
+        LoadReport report = LoadScenario.OVERLOADING_CLIENT.measure(1, nodeCount);
         assertThat(report.competingCounts.getFailureCount()).as("%s", report).isPositive();
         assertThat(report.counts.getFailureCount() + report.updates.getFailureCount())
                 .as("%s", report)
                 .isZero();
-        assertThat(report.counts.getQuantileMillis(0.99)).as("%s", report).isLessThan(1_000);
+        assertThat(report.counts.getQuantileMillis(0.99)).as("%s", report).isLessThan(600);
     }
 
     @Test

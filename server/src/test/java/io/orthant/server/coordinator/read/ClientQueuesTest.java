@@ -43,7 +43,7 @@ class ClientQueuesTest {
     @Test
     void refusesOnlyTheClientAtThreeTimesSaturationAndKeepsGoodput() {
         measureOverload(8_000, 1);
-        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(260));
+        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(250));
         assertBurstIsServed();
     }
 
@@ -51,7 +51,7 @@ class ClientQueuesTest {
     void refusesQueriesThatWouldTimeOut() {
         serviceMillis = 150;
         measureOverload(20_000, 50);
-        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(4_700));
+        assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(2_500));
         serviceMillis = 3;
         assertBurstIsServed();
     }
