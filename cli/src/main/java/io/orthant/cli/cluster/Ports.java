@@ -4,14 +4,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Checks loopback ports by binding them. */
 public final class Ports {
-    /** Below Linux's ephemeral ports, so that no outgoing connection takes a port while its node restarts. */
-    private static final int FIRST_PORT = 20_000;
-
-    private static final int LAST_PORT = 32_000;
+    private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
+    private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
+    private static final int SEARCHED_PORT_COUNT = 12_000;
 
     /** Room for nodes that are added later. */
     private static final int SPARE_PORTS = 20;
@@ -22,8 +23,11 @@ public final class Ports {
 
     /** Returns the first of {@code portCount} consecutive ports that are free now. */
     public static int findFreeBlock(int portCount) {
+        // Below the ephemeral ports, no outgoing connection takes a port while its node starts.
+        int endPort = Math.max(readFirstEphemeralPort(), FIRST_UNPRIVILEGED_PORT + SEARCHED_PORT_COUNT);
         for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
-            int firstPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT - portCount);
+            int firstPort = ThreadLocalRandom.current()
+                    .nextInt(endPort - SEARCHED_PORT_COUNT, endPort - portCount - SPARE_PORTS);
             if (areFree(firstPort, portCount + SPARE_PORTS)) {
                 return firstPort;
             }
@@ -40,5 +44,15 @@ public final class Ports {
             }
         }
         return true;
+    }
+
+    private static int readFirstEphemeralPort() {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .getFirst();
+            return Integer.parseInt(range.split("\\s", 2)[0]);
+        } catch (IOException e) {
+            return DEFAULT_FIRST_EPHEMERAL_PORT;
+        }
     }
 }

@@ -1,7 +1,6 @@
 package io.orthant.testkit.faults;
 
 import io.netty.handler.ssl.JdkSslContext;
-import java.util.concurrent.atomic.LongAdder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -19,10 +18,6 @@ import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,13 +30,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.net.SocketFactory;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** What a second client, with its own token if the cluster has tokens, does beside the reference workload. */
@@ -162,8 +156,13 @@ final class CompetingWork implements AutoCloseable {
 
     void stallUploads() throws IOException {
         List<Socket> sockets = new ArrayList<>();
-        SocketFactory factory =
-                token == null ? SocketFactory.getDefault() : ((JdkSslContext) createSslContextBuilder().sslProvider(SslProvider.JDK).build()).context().getSocketFactory();
+        SocketFactory factory = token == null
+                ? SocketFactory.getDefault()
+                : ((JdkSslContext) createSslContextBuilder()
+                                .sslProvider(SslProvider.JDK)
+                                .build())
+                        .context()
+                        .getSocketFactory();
         try {
             for (URI url : cluster.getUrls().stream().map(URI::create).toList()) {
                 String request = "POST /v1/import?format=csv HTTP/1.1\r\nHost: " + url.getAuthority()

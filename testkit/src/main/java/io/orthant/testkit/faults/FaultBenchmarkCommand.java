@@ -189,7 +189,8 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                     measurement,
                     player.getEvents()
                             .subList(firstEventIndex, player.getEvents().size()),
-                    failures.size(), competitor.getOverloadGoodput());
+                    failures.size(),
+                    competitor.getOverloadGoodput());
             Files.writeString(workDirectory.resolve("summary.txt"), summary.getText());
             report.printMeasurement(measurement);
             report.printEvents(measurement, player.getEvents());

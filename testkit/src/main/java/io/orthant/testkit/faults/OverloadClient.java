@@ -117,8 +117,10 @@ final class OverloadClient implements AutoCloseable {
     }
 
     private ChannelPool createPool(URI url, @Nullable SslContext tls) {
-        Bootstrap bootstrap =
-                new Bootstrap().group(threads).channel(NioSocketChannel.class).remoteAddress(url.getHost(), url.getPort());
+        Bootstrap bootstrap = new Bootstrap()
+                .group(threads)
+                .channel(NioSocketChannel.class)
+                .remoteAddress(url.getHost(), url.getPort());
         return new SimpleChannelPool(bootstrap, new AbstractChannelPoolHandler() {
             @Override
             public void channelCreated(Channel channel) {
@@ -126,7 +128,10 @@ final class OverloadClient implements AutoCloseable {
                     channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), url.getPort()));
                 }
                 channel.pipeline()
-                        .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler());
+                        .addLast(
+                                new HttpClientCodec(),
+                                new HttpObjectAggregator(MAX_RESPONSE_BYTES),
+                                new ResponseHandler());
             }
         });
     }

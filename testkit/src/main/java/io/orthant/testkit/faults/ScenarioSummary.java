@@ -17,7 +17,12 @@ final class ScenarioSummary {
             new StringBuilder("scenario: failed requests, worst 10 s p99 | event: seconds, p99, x steady, max\n");
     private double steadyP99 = Double.NaN;
 
-    void addScenario(Scenario scenario, Measurement measurement, List<Event> events, int otherFailureCount, double overloadGoodput) {
+    void addScenario(
+            Scenario scenario,
+            Measurement measurement,
+            List<Event> events,
+            int otherFailureCount,
+            double overloadGoodput) {
         Samples counts = measurement.getSamples(RequestKind.COUNT);
         double seconds = measurement.settings().durationSeconds();
         LatencySummary whole = measurement.summarize(RequestKind.COUNT);

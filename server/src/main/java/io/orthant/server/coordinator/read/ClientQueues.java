@@ -127,7 +127,7 @@ final class ClientQueues {
             ClientQueue queue = queues.computeIfAbsent(clientId, ClientQueue::new);
             if (queue.isOverloaded(now) && queue.getQueryCount() >= getRefusalThreshold(now)) {
                 queue.lastRefusalNanos = now;
-lastRefusalNanos = now;
+                lastRefusalNanos = now;
                 query.refuser().run();
                 return;
             }
@@ -142,7 +142,9 @@ lastRefusalNanos = now;
 
         private void startQueries(long now) {
             // At a steady rate, the mean age is half of the mean latency.
-            if (queues.size() > 1 && (now - lastRefusalNanos < OVERLOAD_NANOS || 2 * (now * activeCount - startNanosSum) > TARGET_NANOS * activeCount)) {
+            if (queues.size() > 1
+                    && (now - lastRefusalNanos < OVERLOAD_NANOS
+                            || 2 * (now * activeCount - startNanosSum) > TARGET_NANOS * activeCount)) {
                 lastContentionNanos = now;
             }
             for (ClientQueue queue = selectQueue(now); queue != null; queue = selectQueue(now)) {
@@ -187,7 +189,8 @@ lastRefusalNanos = now;
             boolean isHeavy = queue.getQueryCount() > Math.max(getClusterShare(), queryCount / queues.size());
             if (now - lastContentionNanos < OVERLOAD_NANOS && (isHeavy || queue.isOverloaded(now))) {
                 // The allowances of all nodes add up.
-                return getCompletions(CONTENDED_TARGET_NANOS, now) + Math.min(OVERLOAD_ALLOWANCE, getClusterShare() / 4.0);
+                return getCompletions(CONTENDED_TARGET_NANOS, now)
+                        + Math.min(OVERLOAD_ALLOWANCE, getClusterShare() / 4.0);
             }
             return queue.isOverloaded(now)
                     ? getCompletions(TARGET_NANOS, now) + OVERLOAD_ALLOWANCE
