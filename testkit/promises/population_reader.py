@@ -197,7 +197,9 @@ class PopulationReader:
         body = {"expression": expression.text, "version": plan["version"]}
         responses, user_ids = [response], []
         for part in plan["parts"]:
-            result = self.fetch_export(random.choice(part["urls"]), body, (part["from_id"], part["to_id"]))
+            # The session omits a node during a long pause.
+            urls = [each for each in part["urls"] if each in self.session.urls] or [url]
+            result = self.fetch_export(random.choice(urls), body, (part["from_id"], part["to_id"]))
             if not result:
                 return
             responses.append(result[0])
