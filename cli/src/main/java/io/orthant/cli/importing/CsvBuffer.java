@@ -58,7 +58,12 @@ final class CsvBuffer {
         length = 0;
     }
 
-    private void appendUnquoted(byte[] field, int start) {
+    /** Returns the last field, which begins at {@code start}, with its quotes and without its separator. */
+    byte[] copyLastField(int start) {
+        return Arrays.copyOfRange(bytes, start, length - 1);
+    }
+
+    void appendUnquoted(byte[] field, int start) {
         ensureCapacity(field.length + 1);
         System.arraycopy(field, start, bytes, length, field.length - start);
         length += field.length - start;

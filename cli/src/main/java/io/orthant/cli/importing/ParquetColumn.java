@@ -7,18 +7,28 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.SchemaNode;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the values of a scalar Parquet column. Integers and text, the usual IDs and tags, skip boxing and decoding. */
-record ParquetColumn(int index, Kind kind, boolean isUnsigned) {
+/**
+ * Formats the values of a scalar Parquet column. Integers and repeated text, the usual IDs and tags, allocate nothing.
+ *
+ * @param formattedValues the CSV fields of the first distinct values of a {@link Kind#REPEATED_TEXT} column
+ */
+record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[]> formattedValues) {
+    private static final int MAX_FORMATTED_VALUE_COUNT = 1 << 16;
+    private static final int MAX_FORMATTED_VALUE_LENGTH = 256;
+
     enum Kind {
         INT32,
         INT64,
         TEXT,
+        REPEATED_TEXT,
         OTHER
     }
 
-    static ParquetColumn of(int index, SchemaNode.PrimitiveNode field) {
+    static ParquetColumn of(int index, SchemaNode.PrimitiveNode field, boolean isIdColumn) {
         LogicalType type = field.logicalType();
         boolean isInteger = type == null || type instanceof LogicalType.IntType;
         boolean isText = type == null || type instanceof LogicalType.StringType;
@@ -28,9 +38,10 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned) {
         } else if (isInteger && field.type() == PhysicalType.INT64) {
             kind = Kind.INT64;
         } else if (isText && field.type() == PhysicalType.BYTE_ARRAY) {
-            kind = Kind.TEXT;
+            kind = isIdColumn || type == null ? Kind.TEXT : Kind.REPEATED_TEXT;
         }
-        return new ParquetColumn(index, kind, type instanceof LogicalType.IntType integer && !integer.isSigned());
+        return new ParquetColumn(
+                index, kind, type instanceof LogicalType.IntType integer && !integer.isSigned(), new HashMap<>());
     }
 
     void appendValue(RowReader row, CsvBuffer csv) {
@@ -43,7 +54,26 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned) {
                 csv.appendInteger(isUnsigned ? Integer.toUnsignedLong(row.getInt(index)) : row.getInt(index), false);
             case INT64 -> csv.appendInteger(row.getLong(index), isUnsigned);
             case TEXT -> csv.appendText(row.getBinary(index));
+            case REPEATED_TEXT -> appendRepeatedText(row, csv);
             case OTHER -> csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
+        }
+    }
+
+    /** The reader returns one string per dictionary entry, but a new array for each row. */
+    private void appendRepeatedText(RowReader row, CsvBuffer csv) {
+        String value = row.getString(index);
+        byte[] field = formattedValues.get(value);
+        if (field != null) {
+            csv.appendUnquoted(field, 0);
+            return;
+        }
+        int start = csv.getLength();
+        csv.appendText(row.getBinary(index));
+        // Decoding replaces invalid UTF-8, which the node must see in order to refuse it.
+        if (formattedValues.size() < MAX_FORMATTED_VALUE_COUNT
+                && value.length() <= MAX_FORMATTED_VALUE_LENGTH
+                && value.indexOf('\uFFFD') < 0) {
+            formattedValues.put(value, csv.copyLastField(start));
         }
     }
 

@@ -63,7 +63,12 @@ final class ParquetInputStream extends GeneratedInputStream {
             csv.endRow();
             readColumns = new ParquetColumn[readFields.size()];
             Arrays.setAll(
-                    readColumns, index -> ParquetColumn.of(index, (SchemaNode.PrimitiveNode) readFields.get(index)));
+                    readColumns,
+                    index -> ParquetColumn.of(
+                            index,
+                            (SchemaNode.PrimitiveNode) readFields.get(index),
+                            ColumnSelection.isIdColumn(
+                                    columns, readFields.get(index).name())));
             bytesPerRow = (double) Files.size(path)
                     / Math.max(1, file.getFileMetaData().numRows());
             ParquetFileReader.RowReaderBuilder builder = file.buildRowReader()
@@ -107,7 +112,7 @@ final class ParquetInputStream extends GeneratedInputStream {
     }
 
     @Override
-    public void close() throws IOException {
+    void closeInput() throws IOException {
         rows.close();
         file.close();
     }

@@ -46,7 +46,7 @@ final class PartsInputStream extends GeneratedInputStream {
     }
 
     @Override
-    public void close() throws IOException {
+    void closeInput() throws IOException {
         part.close();
         archive.close();
     }
