@@ -90,7 +90,19 @@ final class IdColumn {
                         + Memory.getByte(texts.getAddress() + getTextOffset(index + 1));
     }
 
-    boolean hasId(int index, long id, byte[] text) {
+    /** Like {@link #prefetchText} for {@code indexes[from, to)}. Loads all offsets first, so that no load waits for another. */
+int prefetchTexts(int[] indexes, int from, int to) {
+int sum = 0;
+for (int position = from; position < to && hasTexts(); position++) {
+sum += (int) getTextOffset(indexes[position]);
+}
+for (int position = from; position < to && hasTexts(); position++) {
+sum += prefetchText(indexes[position]);
+}
+return sum;
+}
+
+boolean hasId(int index, long id, byte[] text) {
         return getId(index) == id && Arrays.equals(readText(index), text);
     }
 

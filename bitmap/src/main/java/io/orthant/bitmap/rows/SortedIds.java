@@ -88,14 +88,19 @@ final class SortedIds {
         for (int from = 0; from < count && getCount() > 0; from += GROUP_SIZE) {
             int to = Math.min(count, from + GROUP_SIZE);
             for (long level : levelAddresses) {
-                for (int search = from; search < to; search++) {
+                // A loop of loads alone keeps more cache misses in flight than the search does.
+for (int search = from; search < to; search++) {
+long node = level + (long) indexes[search] * NODE_KEYS * Long.BYTES;
+sink += Memory.getInt(node) + Memory.getInt(node + (NODE_KEYS - 1) * Long.BYTES);
+}
+for (int search = from; search < to; search++) {
                     indexes[search] = searchNode(level, indexes[search], ids[search]);
                 }
             }
             for (int search = from; search < to; search++) {
                 indexes[search] += countBelow(column.getId(indexes[search]), ids[search]);
-                sink += column.prefetchText(indexes[search]);
-            }
+                }
+sink += column.prefetchTexts(indexes, from, to);
         }
         prefetchSink = sink;
         return indexes;
