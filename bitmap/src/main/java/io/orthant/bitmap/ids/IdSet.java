@@ -200,7 +200,7 @@ public final class IdSet {
                         new StringId(getBaseId() + getValue(index), Arrays.copyOfRange(bytes, offset + 1, stringEnd));
                 offset = stringEnd;
             }
-            return List.of(strings);
+            return Arrays.asList(strings);
         }
 
         public long getChunkIndex() {

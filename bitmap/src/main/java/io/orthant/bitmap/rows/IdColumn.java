@@ -103,7 +103,8 @@ return sum;
 }
 
 boolean hasId(int index, long id, byte[] text) {
-        return getId(index) == id && Arrays.equals(readText(index), text);
+        long offset = getTextOffset(index);
+return getId(index) == id && getTextOffset(index + 1) - offset == text.length && (text.length == 0 || Memory.hasBytes(texts.getAddress() + offset, text));
     }
 
     boolean hasTexts() {
