@@ -10,7 +10,7 @@ final class SortedIds {
     private static final int NODE_KEYS = 1 << NODE_BITS;
 
     /** The searches that descend a level together. Their nodes fit the L1 cache. */
-    private static final int GROUP_SIZE = 32;
+    private static final int GROUP_SIZE = 128;
 
     final IdColumn column;
     private final NativeBuffer innerKeys;
