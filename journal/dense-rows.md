@@ -53,8 +53,25 @@ The figures are thread CPU time, as median (minimum to maximum). All 19,248 answ
 | Resident bytes per user | 96.6 | 105.1 | **115.1** | 159.1 |
 | Export, ns per ID | 1.1 | 127 | 214 | 396 |
 
-Counts meet the target. Updates of strings miss it, and were not profiled; each pair allocates a `StringId` and copies the stored text to compare it.
+Counts meet the target. Updates of strings miss it; see below.
 A hashed ID takes 18.5 more bytes in all, of which 8.6 are the dictionary's.
+
+## The cost of an update
+
+The roofline is a count of dependent cache misses. A dense pair has about four: the tag's name, its directory entry, its block's header and the position in the block. A listed
+integer adds two for the tree's lowest nodes, which makes 1.5x. A string adds two more, for its offset and its text, which makes 2x. So 1.5x for strings needs another layout,
+such as the text inside the tree's leaf, or no comparison of the text, which would merge colliding users.
+
+In a profile of all four kinds, mapping IDs to rows was 44% of applying: the tree 19%, loading texts 5%, and confirming the entry 3%. The allocations that I had suspected were 1%.
+
+Each variant includes the ones above it. They ran side by side, twice, at load averages of 20 to 60. A cell is the cost relative to dense IDs in the same process.
+
+| Variant | Snowflake | Hashed | String |
+|---|---|---|---|
+| Before | 1.62, 1.50 | 1.93, 1.60 | 2.65, 2.56 |
+| Nodes, offsets and texts loaded in loops of their own | 1.39, 1.40 | 1.47, 1.72 | 2.05, 2.64 |
+| **The text compared in place** (chosen) | 1.40, 1.50 | 1.47, 1.52 | 2.06, 2.03 |
+| Groups of 32 searches instead of 128 | 1.40, 1.30 | 1.44, 1.65 | 2.20, 2.21 |
 
 ## Open
 

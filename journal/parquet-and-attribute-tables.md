@@ -62,6 +62,19 @@ With batches of 4,096 rows it was slower still. Seconds for 100 million pairs, a
 | Rows (chosen) | 9.4, 9.8, 10.9 | 6.7, 6.5, 7.2 |
 | Columns | 9.2, 10.1, 9.1 | 8.0, 7.3, 8.2 |
 
+## One request
+
+A wall-clock profile of the uploading thread, and the log of class initialization, showed three costs that the timings above had hidden in their noise.
+Medians of 5 to 11 alternating runs, in seconds; compare only within a row.
+
+| Change | Input | CSV | Parquet before | After |
+|---|---|---|---|---|
+| Hardwood's first event class initialized Flight Recorder, even with `-XX:-FlightRecorder`. `-Djfr.unsupported.vm=true` prevents that | 10,000 pairs, load average 52 | 0.92 | 1.27 | 1.07 |
+| A repeated value is formatted once. Copying it out of the dictionary was a third of the thread's time | 10 million users, `--replace`; two series | 3.4; 2.1 | 4.5 | 3.0 |
+| A thread converts ahead while the node commits | The same | 2.1 | 3.0 | 2.5 |
+| | 2 million pairs | 0.84 | 1.16 | 0.94 |
+| Huge pages for the heap; dropped | 10 million users, `--replace` | 2.2 | 2.6 | 2.7 |
+
 ## Findings from other writers' files
 
 Fifty tables from PyArrow, pandas and DuckDB covered the codecs, encodings and types. From the code, I then found one silent error: with `--tag` on a cluster of

@@ -75,10 +75,17 @@ public final class Memory {
     }
 
     public static boolean hasBytes(long address, byte[] expected) {
-return MemorySegment.mismatch(ADDRESS_SPACE, address, address + expected.length, MemorySegment.ofArray(expected), 0, expected.length) < 0;
-}
+        return MemorySegment.mismatch(
+                        ADDRESS_SPACE,
+                        address,
+                        address + expected.length,
+                        MemorySegment.ofArray(expected),
+                        0,
+                        expected.length)
+                < 0;
+    }
 
-public static void read(long address, byte[] target, int offset, int count) {
+    public static void read(long address, byte[] target, int offset, int count) {
         MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, target, offset, count);
     }
 

@@ -6,7 +6,6 @@ import io.orthant.bitmap.memory.NativeHeap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 
 /** An append-only array of IDs in native memory. A string ID is its position and its text; an integer has no text. */
 final class IdColumn {
@@ -91,20 +90,22 @@ final class IdColumn {
     }
 
     /** Like {@link #prefetchText} for {@code indexes[from, to)}. Loads all offsets first, so that no load waits for another. */
-int prefetchTexts(int[] indexes, int from, int to) {
-int sum = 0;
-for (int position = from; position < to && hasTexts(); position++) {
-sum += (int) getTextOffset(indexes[position]);
-}
-for (int position = from; position < to && hasTexts(); position++) {
-sum += prefetchText(indexes[position]);
-}
-return sum;
-}
+    int prefetchTexts(int[] indexes, int from, int to) {
+        int sum = 0;
+        for (int position = from; position < to && hasTexts(); position++) {
+            sum += (int) getTextOffset(indexes[position]);
+        }
+        for (int position = from; position < to && hasTexts(); position++) {
+            sum += prefetchText(indexes[position]);
+        }
+        return sum;
+    }
 
-boolean hasId(int index, long id, byte[] text) {
+    boolean hasId(int index, long id, byte[] text) {
         long offset = getTextOffset(index);
-return getId(index) == id && getTextOffset(index + 1) - offset == text.length && (text.length == 0 || Memory.hasBytes(texts.getAddress() + offset, text));
+        return getId(index) == id
+                && getTextOffset(index + 1) - offset == text.length
+                && (text.length == 0 || Memory.hasBytes(texts.getAddress() + offset, text));
     }
 
     boolean hasTexts() {

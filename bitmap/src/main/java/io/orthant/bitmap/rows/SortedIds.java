@@ -89,18 +89,18 @@ final class SortedIds {
             int to = Math.min(count, from + GROUP_SIZE);
             for (long level : levelAddresses) {
                 // A loop of loads alone keeps more cache misses in flight than the search does.
-for (int search = from; search < to; search++) {
-long node = level + (long) indexes[search] * NODE_KEYS * Long.BYTES;
-sink += Memory.getInt(node) + Memory.getInt(node + (NODE_KEYS - 1) * Long.BYTES);
-}
-for (int search = from; search < to; search++) {
+                for (int search = from; search < to; search++) {
+                    long node = level + (long) indexes[search] * NODE_KEYS * Long.BYTES;
+                    sink += Memory.getInt(node) + Memory.getInt(node + (NODE_KEYS - 1) * Long.BYTES);
+                }
+                for (int search = from; search < to; search++) {
                     indexes[search] = searchNode(level, indexes[search], ids[search]);
                 }
             }
             for (int search = from; search < to; search++) {
                 indexes[search] += countBelow(column.getId(indexes[search]), ids[search]);
-                }
-sink += column.prefetchTexts(indexes, from, to);
+            }
+            sink += column.prefetchTexts(indexes, from, to);
         }
         prefetchSink = sink;
         return indexes;

@@ -63,7 +63,7 @@ abstract class GeneratedInputStream extends InputStream {
         try {
             while (pending.available() == 0 && !hasEnded) {
                 byte[] piece = pieces.take();
-                hasEnded = piece == END_MARKER;
+                hasEnded = piece.length == 0;
                 pending = new ByteArrayInputStream(piece);
             }
         } catch (InterruptedException _) {
@@ -86,7 +86,9 @@ abstract class GeneratedInputStream extends InputStream {
         try (Closeable _ = this::closeInput) {
             for (boolean hasMore = true; hasMore && !isClosed; output.reset()) {
                 hasMore = writeNext();
-                pieces.put(output.toByteArray());
+                if (output.size() > 0) {
+                    pieces.put(output.toByteArray());
+                }
             }
         } catch (Throwable e) {
             failure = e;
