@@ -49,7 +49,7 @@ final class OrthantEngine implements Engine {
     private final long pairCount;
 
     OrthantEngine(TagSource source, int rangeBits) {
-        Evaluator.warmUp();
+        Evaluator.warmUp(() -> false);
         versions = LongStream.range(0, Math.ceilDiv((long) source.chunkCount() << Dataset.CHUNK_BITS, 1L << rangeBits))
                 .parallel()
                 .mapToObj(index ->

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,8 @@ public final class Evaluator {
      * Evaluates queries on synthetic data for a second or two, so that the JIT has compiled every path before the first
      * real query. Until it has, the Vector API allocates an object for every vector.
      */
-    public static void warmUp() {
-        WarmUp.run();
+    public static void warmUp(BooleanSupplier isCancelled) {
+        WarmUp.run(isCancelled);
     }
 
     /** Counts many plans in shared passes. */

@@ -10,6 +10,7 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -43,19 +44,19 @@ final class WarmUp {
         store = RangeStore.create(heap, IdInterval.ALL);
     }
 
-    static void run() {
+    static void run(BooleanSupplier isCancelled) {
         try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE)) {
-            new WarmUp(heap).runRounds();
+            new WarmUp(heap).runRounds(isCancelled);
         }
     }
 
-    private void runRounds() {
+    private void runRounds(BooleanSupplier isCancelled) {
         loadTags();
         List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
         Plan sample = Plan.compile(
                 ExpressionParser.parse("(t1 AND SAMPLE(0, 10, salt)) OR (t15 AND NOT SAMPLE(0, 10, salt))"));
         Evaluator evaluator = Evaluator.getForCurrentThread();
-        for (int round = 0; round < ROUND_COUNT; round++) {
+        for (int round = 0; round < ROUND_COUNT && !isCancelled.getAsBoolean(); round++) {
             applyUpdates();
             RangeVersion version = store.getVersion();
             for (Plan plan : plans) {

@@ -55,7 +55,8 @@ public final class DemoCommand implements Callable<Integer> {
                         null,
                         false,
                         true,
-                        index -> List.of(),
+                        // One user gains more from a short start than from compiled code.
+                        index -> List.of("--warm-up", "0"),
                         ClusterCommand.getJvmOptions()));
         try (OrthantClient client = cluster.createClientBuilder().build()) {
             long pairCount = client.importData(

@@ -106,9 +106,10 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            defaultValue = "${env:ORTHANT_WARM_UP:-8}",
-            description = "How long to run on temporary data before listening, so that the first requests are fast."
-                    + " 0 suits tests. Default: ORTHANT_WARM_UP, or 8.")
+            defaultValue = "${env:ORTHANT_WARM_UP:-60}",
+            description =
+                    "The longest time to run on temporary data before serving, so that the first requests are fast."
+                            + " 0 suits tests. Default: ORTHANT_WARM_UP, or 60.")
     private int warmUpSeconds;
 
     @Override

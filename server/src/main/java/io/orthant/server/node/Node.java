@@ -26,6 +26,7 @@ import io.orthant.server.runtime.WorkerPools;
 import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.transport.NettyTransport;
 import io.orthant.server.transport.TransportOptions;
+import io.orthant.server.wal.LogReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -53,6 +55,9 @@ public final class Node implements AutoCloseable {
     /** Direct memory is limited to the size of the heap, and received frames and HTTP need some too. */
     private static final int HEAP_BYTES_PER_QUEUED_BYTE = 4;
 
+    /** A range without a majority must not keep the node from serving the others. */
+    private static final long CATCH_UP_TIMEOUT_SECONDS = 10;
+
     /** A transfer takes one or two ticks. It never ends if the other voters are down or stop too. */
     private static final long TRANSFER_TIMEOUT_MILLIS = 500;
 
@@ -68,33 +73,37 @@ public final class Node implements AutoCloseable {
     /** Whether the node belongs to the cluster of a {@link WarmUp}, and so must leave the process as it found it. */
     private final boolean isTemporary;
 
-    private Node(boolean isTemporary) {
+    private final boolean usesRelays;
+
+    private Node(boolean isTemporary, boolean usesRelays) {
+        this.usesRelays = usesRelays;
         this.isTemporary = isTemporary;
     }
 
     /**
      * Starts a node and returns once it listens. From then on, an uncaught error on any thread halts the process.
      *
-     * @param warmUpDuration how long the process runs its code on temporary data first
+     * @param warmUpTimeout the longest time for which the process runs its code on temporary data first
      * @throws IllegalArgumentException if {@code options} are invalid or unsafe
      * @throws IOException if the data directory is in use or an address cannot be resolved or bound
      */
-    public static Node start(NodeOptions options, Duration warmUpDuration) throws IOException {
-        Node node = openNode(new Node(false), options, warmUpDuration);
+    public static Node start(NodeOptions options, Duration warmUpTimeout) throws IOException {
+        Node node = openNode(new Node(false, false), options, warmUpTimeout);
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> node.haltProcess(error));
         return node;
     }
 
-    static Node startTemporary(NodeOptions options) throws IOException {
-        return openNode(new Node(true), options, Duration.ZERO);
+    /** @param usesRelays as in {@link NodeCore.Options} */
+    static Node startTemporary(NodeOptions options, boolean usesRelays) throws IOException {
+        return openNode(new Node(true, usesRelays), options, Duration.ZERO);
     }
 
-    private static Node openNode(Node node, NodeOptions options, Duration warmUpDuration) throws IOException {
+    private static Node openNode(Node node, NodeOptions options, Duration warmUpTimeout) throws IOException {
         if (!NODE_ID.matcher(options.nodeId()).matches()) {
             throw new IllegalArgumentException("node ID '" + options.nodeId() + "' must match " + NODE_ID);
         }
         try {
-            node.open(options, warmUpDuration);
+            node.open(options, warmUpTimeout);
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
@@ -121,15 +130,20 @@ public final class Node implements AutoCloseable {
         closed.countDown();
     }
 
-    private void open(NodeOptions options, Duration warmUpDuration) throws IOException {
+    private void open(NodeOptions options, Duration warmUpTimeout) throws IOException {
         ProcessorCheck.warnIfSlow();
         NodeSecurity security = NodeSecurity.load(options.security());
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
-        WarmUp.run(options.dataDirectory(), security.isEnabled(), warmUpDuration);
+        CompletableFuture<?> warmUp = addResource(
+                        WarmUp.start(options.dataDirectory(), security.isEnabled(), warmUpTimeout))
+                .getResult();
         PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        // It is not closed with the node, since a backup thread may still be reading; the process ends anyway.
         NativeHeap nativeHeap = new NativeHeap(0);
+        if (isTemporary) {
+            // A real node's heap ends with the process, since a backup thread may still be reading it.
+            addResource(nativeHeap);
+        }
         WorkerPools workers =
                 addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
         NettyEventLoop loop = addResource(new NettyEventLoop(this::haltProcess));
@@ -145,7 +159,6 @@ public final class Node implements AutoCloseable {
                 nativeHeap,
                 this::haltProcess);
         if (isTemporary) {
-            addResource(nativeHeap::releaseFreePages);
             SharedMemoryFile.deleteFile(options.dataDirectory());
         }
         ResidentBudget.startUpdates(environment);
@@ -170,7 +183,7 @@ public final class Node implements AutoCloseable {
         NodeCore core = new NodeCore(
                 environment,
                 transport,
-                new NodeCore.Options(placement, options.acceptsDataLoss(), false, security.getAdminTokenHash()));
+                new NodeCore.Options(placement, options.acceptsDataLoss(), usesRelays, security.getAdminTokenHash()));
         BackupCoordinator backups = new BackupCoordinator(
                 environment,
                 transport,
@@ -180,11 +193,24 @@ public final class Node implements AutoCloseable {
                 core.getWrites(),
                 options.backupDirectory());
         Importer importer = new Importer(environment, core.getWrites(), core.getTagOperations(), core.getAdmin());
+        // A member loads its replicas during the warm-up, and reports to the controller, which would otherwise declare
+        // it dead.
+        // A new node joins afterwards, since it would be given replicas at once.
+        boolean hasLog = !LogReader.listFiles(disk).isEmpty();
+        if (!hasLog) {
+            warmUp.join();
+        }
         transport.listen(addresses.nodeBind());
         loop.execute(() -> {
-            core.start();
+            core.start(task -> {
+                var _ = warmUp.thenRun(() -> loop.execute(task));
+            });
             backups.start();
         });
+        warmUp.join();
+        if (hasLog && warmUpTimeout.isPositive()) {
+            awaitCatchUp(loop, core);
+        }
         HttpServer httpServer = addResource(HttpServer.start(
                 new HttpOptions(
                         addresses.httpBind(),
@@ -212,6 +238,17 @@ public final class Node implements AutoCloseable {
                 options.nodeId(),
                 addresses.httpUrl(),
                 addresses.nodeAddress());
+    }
+
+    /** Otherwise the first counts would wait for elections and for the log since the last checkpoint. */
+    private static void awaitCatchUp(NettyEventLoop loop, NodeCore core) {
+        CompletableFuture<Boolean> hasCaughtUp = new CompletableFuture<>();
+        loop.execute(() -> core.awaitCatchUp(() -> hasCaughtUp.complete(true)));
+        if (!hasCaughtUp
+                .completeOnTimeout(false, CATCH_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
+            LOG.info("Some replicas have not caught up with a leader within {} s", CATCH_UP_TIMEOUT_SECONDS);
+        }
     }
 
     /** Otherwise the writes to this node's ranges would wait for an election. */

@@ -17,6 +17,7 @@ import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.transport.Transport;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic part of a node: replicas, placement and coordinators. The simulator runs it unchanged. */
@@ -25,7 +26,7 @@ public final class NodeCore {
      * The settings of the components.
      *
      * @param usesRelays makes a small cluster pass requests through relays and aggregators, as a large one does; only
-     *     the simulator sets it, since the extra hop costs a small cluster latency
+     *     the simulator and the warm-up set it, since the extra hop costs a small cluster latency
      * @param adminTokenHash null turns authentication off
      */
     public record Options(
@@ -65,14 +66,24 @@ public final class NodeCore {
 
     /** Only the event loop may call it. */
     public void start() {
+        start(Runnable::run);
+    }
+
+    /** @param replicaActivator as in {@link ReplicaHost#start(Executor)} */
+    void start(Executor replicaActivator) {
         // The replicas need the cluster ID and the addresses that placement has stored.
         placement.start();
         tokens.start();
-        replicas.start();
+        replicas.start(replicaActivator);
         queries.start();
         writes.start();
         tagOperations.start();
         retention.start();
+    }
+
+    /** As {@link ReplicaHost#awaitCatchUp}. Only the event loop may call it. */
+    void awaitCatchUp(Runnable callback) {
+        replicas.awaitCatchUp(callback);
     }
 
     /** Prepares a stop, and runs {@code callback} once other nodes lead. Only the event loop may call it. */

@@ -4,11 +4,10 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.client.ClientBuilder;
 import io.orthant.client.OrthantClient;
 import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.runtime.ThreadPriority;
 import io.orthant.server.security.SecurityDirectory;
 import io.orthant.server.security.SecurityOptions;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -17,20 +16,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a temporary cluster inside this process before the node listens, so that the JVM has compiled the real paths when
+ * Runs a temporary cluster inside this process before the node serves, so that the JVM has compiled the real paths when
  * the first request arrives. Stubs would not do: compiled code is discarded when it meets a class that it has not seen.
  * See journal/warm-start.md.
  */
-final class WarmUp {
+final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     /** Inside the locked data directory, so that the next start removes what a killed process left. */
@@ -39,62 +38,108 @@ final class WarmUp {
     private static final String HOST = "127.0.0.1";
     private static final int NODE_COUNT = 3;
 
+    /** Another socket can take a free port before the temporary node binds it. */
+    private static final int MAX_START_ATTEMPTS = 3;
+
+    /** 8,000 counts. The optimizing compiler takes a method after 5,000 calls. */
+    private static final int ROUND_COUNT = 40;
+
     private final Path directory;
+    private final boolean isSecure;
     private final List<Node> nodes = new ArrayList<>();
+    private final CompletableFuture<Long> result = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> endOfWork = new CompletableFuture<>();
 
-    private WarmUp(Path directory) {
+    private WarmUp(Path directory, boolean isSecure) {
         this.directory = directory;
+        this.isSecure = isSecure;
     }
 
-    /** Returns after about {@code duration}. A failure only leaves the node cold. */
-    static void run(Path dataDirectory, boolean isSecure, Duration duration) throws IOException {
-        run(dataDirectory, isSecure, duration, Integer.MAX_VALUE);
+    /** Starts a fixed amount of work in the background, and abandons it after {@code timeout}. */
+    static WarmUp start(Path dataDirectory, boolean isSecure, Duration timeout) throws IOException {
+        return start(dataDirectory, isSecure, timeout, ROUND_COUNT);
     }
 
-    /** Ends earlier if each operation has run {@code maxRoundCount} times, and returns how many succeeded in total. */
-    static long run(Path dataDirectory, boolean isSecure, Duration duration, int maxRoundCount) throws IOException {
-        WarmUp warmUp = new WarmUp(dataDirectory.resolve(DIRECTORY_NAME));
+    static WarmUp start(Path dataDirectory, boolean isSecure, Duration timeout, int roundCount) throws IOException {
+        WarmUp warmUp = new WarmUp(dataDirectory.resolve(DIRECTORY_NAME), isSecure);
         warmUp.deleteDirectory();
-        if (!duration.isPositive()) {
-            return 0;
+        if (timeout.isPositive()) {
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(timeout, roundCount));
+        } else {
+            warmUp.result.complete(0L);
         }
-        LOG.info("Warming up for {} ms", duration.toMillis());
+        return warmUp;
+    }
+
+    /** Completes with the number of successful operations once the cluster is gone. A failure only leaves the node cold. */
+    CompletableFuture<Long> getResult() {
+        return result;
+    }
+
+    /** Abandons the remaining work. */
+    @Override
+    public void close() {
+        endOfWork.complete(false);
+        result.join();
+    }
+
+    private void run(Duration timeout, int roundCount) {
+        long startNanos = System.nanoTime();
+        LOG.info("Warming up for at most {} s", timeout.toSeconds());
+        var _ = endOfWork.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS);
+        long operationCount = 0;
         try {
-            long requestCount = warmUp.runCluster(isSecure, System.nanoTime() + duration.toNanos(), maxRoundCount);
-            LOG.info("Warmed up with {} requests", requestCount);
-            return requestCount;
-        } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
-            LOG.warn("The warm-up failed, so the first requests will be slow: {}", e.toString());
-            return 0;
+            // An operator would take the log lines of the temporary nodes for events of the real cluster.
+            operationCount = MutedThreads.callMuted("warm-up", () -> runCluster(roundCount));
+            LOG.info(
+                    "{} after {} ms and {} operations",
+                    endOfWork.join() ? "Warmed up" : "Abandoned the warm-up",
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                    operationCount);
+        } catch (ExecutionException | InterruptedException e) {
+            LOG.warn("The warm-up failed, so the first requests will be slow: {}", e.getMessage());
         } finally {
-            warmUp.deleteDirectory();
+            result.complete(operationCount);
         }
     }
 
-    private long runCluster(boolean isSecure, long deadlineNanos, int maxRoundCount)
-            throws IOException, ExecutionException, InterruptedException {
-        // An operator would take the log lines of the temporary nodes for events of the real cluster.
-        PrintStream log = System.err;
-        System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-        Thread.ofPlatform().name("warm-up-evaluator").daemon().start(Evaluator::warmUp);
-        try (OrthantClient client = startNodes(isSecure)) {
-            WarmUpTraffic traffic = new WarmUpTraffic(client, deadlineNanos, maxRoundCount);
-            FutureTask<Boolean> task = new FutureTask<>(() -> traffic.sendRequests(NODE_COUNT), true);
-            Thread.ofPlatform().name("warm-up").daemon().start(task);
-            try {
-                task.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            } catch (TimeoutException e) {
-                // Closing the client ends the requests in progress.
-            }
+    private long runCluster(int roundCount) throws IOException {
+        // Otherwise dozens of threads that run slow code take the cores from the compilers that they wait for.
+        ThreadPriority.minimizePriority();
+        Executor threads = task -> Thread.ofPlatform().name("warm-up").daemon().start(task);
+        CompletableFuture<?> evaluator = CompletableFuture.runAsync(() -> Evaluator.warmUp(endOfWork::isDone), threads);
+        try (OrthantClient client = startCluster()) {
+            WarmUpTraffic traffic = new WarmUpTraffic(client, threads, endOfWork::isDone);
+            var _ = CompletableFuture.runAsync(() -> traffic.sendRequests(NODE_COUNT, roundCount), threads)
+                    .thenCompose(_ -> evaluator)
+                    .handle((_, failure) ->
+                            failure == null ? endOfWork.complete(true) : endOfWork.completeExceptionally(failure));
+            endOfWork.join();
             return traffic.getSuccessCount();
         } finally {
-            nodes.forEach(Node::close);
-            System.setErr(log);
+            removeNodes();
         }
+    }
+
+    private OrthantClient startCluster() throws IOException {
+        for (int attempt = 1; attempt < MAX_START_ATTEMPTS; attempt++) {
+            try {
+                return startNodes();
+            } catch (IOException e) {
+                removeNodes();
+            }
+        }
+        return startNodes();
+    }
+
+    private void removeNodes() throws IOException {
+        nodes.forEach(Node::close);
+        nodes.clear();
+        deleteDirectory();
     }
 
     /** The cluster has its own certificate authority, so no credential is valid in both it and the real cluster. */
-    private OrthantClient startNodes(boolean isSecure) throws IOException {
+    private OrthantClient startNodes() throws IOException {
         ClientBuilder client = OrthantClient.builder();
         SecurityOptions security = SecurityOptions.LOOPBACK_ONLY;
         if (isSecure) {
@@ -109,21 +154,23 @@ final class WarmUp {
         List<String> urls = new ArrayList<>();
         for (int index = 0; index < NODE_COUNT; index++) {
             String nodeId = "warm-up-" + index;
-            nodes.add(Node.startTemporary(new NodeOptions(
-                    nodeId,
-                    directory.resolve(nodeId),
-                    addresses.get(index),
-                    null,
-                    nodeAddresses.get(index),
-                    null,
-                    nodeAddresses,
-                    "",
-                    security,
-                    Duration.ofDays(1),
-                    null,
-                    false,
-                    PlacementOptions.DEFAULT_RANGE_BYTES,
-                    true)));
+            nodes.add(Node.startTemporary(
+                    new NodeOptions(
+                            nodeId,
+                            directory.resolve(nodeId),
+                            addresses.get(index),
+                            null,
+                            nodeAddresses.get(index),
+                            null,
+                            nodeAddresses,
+                            "",
+                            security,
+                            Duration.ofDays(1),
+                            null,
+                            false,
+                            PlacementOptions.DEFAULT_RANGE_BYTES,
+                            true),
+                    /* usesRelays= */ index == 0));
             urls.add((isSecure ? "https://" : "http://") + addresses.get(index));
         }
         return client.urls(urls).build();

@@ -15,11 +15,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +36,11 @@ final class WarmUpTraffic {
     /** Enough for counts to share batches. */
     private static final int COUNT_THREAD_COUNT = 8;
 
+    private static final int UPDATE_THREAD_COUNT = 2;
+    private static final int COUNTS_PER_ROUND = 200;
+    private static final int UPDATES_PER_ROUND = 20;
+    private static final int ROUNDS_PER_BULK_OPERATION = 8;
+
     private static final Pattern PLACEHOLDER = Pattern.compile("\\?");
     private static final List<String> TEMPLATES = List.of(
             "?",
@@ -47,45 +53,50 @@ final class WarmUpTraffic {
     }
 
     private final OrthantClient client;
-    private final long deadlineNanos;
-    private final int maxRoundCount;
+    private final Executor threads;
+    private final BooleanSupplier isCancelled;
     private final LongAdder successCount = new LongAdder();
 
-    WarmUpTraffic(OrthantClient client, long deadlineNanos, int maxRoundCount) {
-        this.maxRoundCount = maxRoundCount;
+    WarmUpTraffic(OrthantClient client, Executor threads, BooleanSupplier isCancelled) {
         this.client = client;
-        this.deadlineNanos = deadlineNanos;
+        this.threads = threads;
+        this.isCancelled = isCancelled;
     }
 
     long getSuccessCount() {
         return successCount.sum();
     }
 
-    /** Founds and loads the cluster, and then sends every kind of request until the deadline. */
-    void sendRequests(int nodeCount) {
+    /** Founds and loads the cluster, and then sends {@code roundCount} rounds of every kind of request. */
+    void sendRequests(int nodeCount, int roundCount) {
         client.getAdmin().initialize(nodeCount);
         for (int index = 1; index < RANGE_COUNT; index++) {
             client.getAdmin().split((long) USER_COUNT / RANGE_COUNT * index);
         }
         importBundle("t", 1);
-        List<Operation> operations =
-                new ArrayList<>(Collections.nCopies(COUNT_THREAD_COUNT, () -> client.count(generateExpression())));
-        operations.addAll(List.of(this::sendUpdates, this::sendUpdates, this::readInBulk, this::writeInBulk));
-        CompletableFuture.allOf(operations.stream()
-                        .map(operation -> CompletableFuture.runAsync(
-                                () -> repeatOperation(operation),
-                                Thread.ofPlatform().name("warm-up").daemon()::start))
-                        .toArray(CompletableFuture[]::new))
-                .join();
+        List<CompletableFuture<?>> senders = new ArrayList<>();
+        for (int index = 0; index < COUNT_THREAD_COUNT; index++) {
+            senders.add(startSender(
+                    () -> client.count(generateExpression()), roundCount * COUNTS_PER_ROUND / COUNT_THREAD_COUNT));
+        }
+        for (int index = 0; index < UPDATE_THREAD_COUNT; index++) {
+            senders.add(startSender(this::sendUpdates, roundCount * UPDATES_PER_ROUND / UPDATE_THREAD_COUNT));
+        }
+        senders.add(startSender(this::readInBulk, Math.ceilDiv(roundCount, ROUNDS_PER_BULK_OPERATION)));
+        senders.add(startSender(this::writeInBulk, Math.ceilDiv(roundCount, ROUNDS_PER_BULK_OPERATION)));
+        senders.forEach(CompletableFuture::join);
     }
 
-    private void repeatOperation(Operation operation) {
-        int roundCount = 0;
-        while (roundCount < maxRoundCount && System.nanoTime() - deadlineNanos < 0) {
+    private CompletableFuture<?> startSender(Operation operation, int repetitionCount) {
+        return CompletableFuture.runAsync(() -> repeatOperation(operation, repetitionCount), threads);
+    }
+
+    private void repeatOperation(Operation operation, int repetitionCount) {
+        for (int doneCount = 0; doneCount < repetitionCount && !isCancelled.getAsBoolean(); ) {
             try {
                 operation.run();
                 successCount.increment();
-                roundCount++;
+                doneCount++;
             } catch (OrthantException e) {
                 if (!e.getCode().isRetryable()) {
                     throw e;
@@ -116,6 +127,7 @@ final class WarmUpTraffic {
             }
         }
         client.countAll(List.of("ANY(t19*)", "AT_LEAST(2, t1, t2, t30)", "NOT t3"), QueryOptions.DEFAULT);
+        client.count("AT_LEAST(" + (1 << drawInteger(7)) + ", t*)");
         client.getBreakdown(drawTag(), TagSelection.ofPrefix("t19").withTop(5), QueryOptions.DEFAULT);
         client.listUsers(generateExpression(), 100, QueryOptions.DEFAULT);
         client.listTags("t1", null, 10);

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -96,6 +97,11 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
     public void start() {
+        start(Runnable::run);
+    }
+
+    /** The loaded replicas contact no peer until {@code activator} runs its task, which it must do on the loop. */
+    public void start(Executor activator) {
         transport.register(RaftFrame.class, (nodeId, frame) -> {
             if (channel != null) {
                 channel.handleFrame(nodeId, frame);
@@ -108,7 +114,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
         registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
         transport.addDisconnectListener(this::handleDisconnect);
-        StoreLoader.loadStore(environment, segmentFiles, this::openStore);
+        StoreLoader.loadStore(environment, segmentFiles, stored -> openStore(stored, activator));
     }
 
     @Override
@@ -304,7 +310,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     /** Writes the whole state as the first batch of a new log file, which makes all that was read durable. */
-    private void openStore(StoredNode stored) {
+    private void openStore(StoredNode stored, Executor activator) {
         NodeStore opened = new NodeStore(
                 environment,
                 segmentFiles,
@@ -338,7 +344,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         previousNames.forEach(segmentFiles::retainFile);
         opened.writeNodeImage(() -> {
             previousNames.forEach(name -> segmentFiles.releaseFile(name, false));
-            openChannel();
+            activator.execute(this::openChannel);
         });
     }
 
@@ -395,6 +401,30 @@ public final class ReplicaHost implements ReplicaRegistry {
         integrityChecker.start();
         lostRangeReporter.start(environment.loop());
         startTasks.forEach(Runnable::run);
+    }
+
+    /** Runs {@code callback} once each replica has had a leader and nothing committed left to apply. That may never happen. */
+    public void awaitCatchUp(Runnable callback) {
+        if (isStarted) {
+            pollCatchUp(new ArrayList<>(replicas.keySet()), callback);
+        } else {
+            startTasks.add(() -> awaitCatchUp(callback));
+        }
+    }
+
+    private void pollCatchUp(List<Long> laggingRangeIds, Runnable callback) {
+        laggingRangeIds.removeIf(rangeId -> {
+            Replica replica = replicas.get(rangeId);
+            return replica == null
+                    || (replica.getLeaderNodeId() != null
+                            && replica.getView().appliedIndex()
+                                    >= replica.getRaft().getAttestedIndex());
+        });
+        if (laggingRangeIds.isEmpty()) {
+            callback.run();
+        } else {
+            environment.loop().schedule(Replica.TICK_NANOS, () -> pollCatchUp(laggingRangeIds, callback));
+        }
     }
 
     /** Transfers all leaderships and seeks no new ones. Runs {@code callback} once none is left that another voter could take. */

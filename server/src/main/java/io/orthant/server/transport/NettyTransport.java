@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.orthant.server.runtime.NettyEventLoop;
 import io.orthant.server.runtime.Sockets;
+import io.orthant.server.runtime.ThreadPriority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -287,7 +288,7 @@ public final class NettyTransport implements Transport {
         Connection connection = new Connection(this, true, nodeId, lane);
         connections.add(connection);
         // A name lookup can block for seconds.
-        Thread.startVirtualThread(() -> {
+        ThreadPriority.startBlockingTask(() -> {
             try {
                 InetSocketAddress resolved = Addresses.resolveAddress(address);
                 loop.execute(() -> connectChannel(connection, resolved));

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
-    private static final int OPERATION_COUNT = 12;
+    private static final int OPERATIONS_PER_ROUND = 222;
 
     @TempDir
     Path directory;
@@ -19,17 +19,35 @@ class WarmUpTest {
     void everyOperationSucceedsAndLeavesNoFile() throws IOException {
         Path dataFile = Files.writeString(directory.resolve("log-1"), "data");
 
-        assertThat(WarmUp.run(directory, true, Duration.ofMinutes(2), 2)).isEqualTo(2 * OPERATION_COUNT);
+        assertThat(WarmUp.start(directory, true, Duration.ofMinutes(2), 1)
+                        .getResult()
+                        .join())
+                .isEqualTo(OPERATIONS_PER_ROUND);
 
         assertThat(directory.toFile().list()).containsExactly("log-1");
         assertThat(dataFile).hasContent("data");
     }
 
     @Test
+    void endsAtItsTimeout() throws IOException {
+        WarmUp warmUp = WarmUp.start(directory, false, Duration.ofSeconds(3), 1_000_000);
+
+        assertThat(warmUp.getResult()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void endsWhenClosed() throws IOException {
+        WarmUp.start(directory, false, Duration.ofDays(1), 1_000_000).close();
+
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
     void removesTheFilesOfAKilledWarmUp() throws IOException {
         Files.createDirectories(directory.resolve(".warm-up/warm-up-0"));
 
-        WarmUp.run(directory, false, Duration.ZERO);
+        WarmUp.start(directory, false, Duration.ZERO).close();
 
         assertThat(directory).isEmptyDirectory();
     }

@@ -16,7 +16,7 @@ enum Scenario {
     SLOW_DISK(9),
     SLOW_NETWORK(10),
     /** Each node in turn gets SIGTERM and starts again. */
-    ROLLING_RESTART(110),
+    ROLLING_RESTART(220),
     /** The nodes of a zone are cut off one after another. */
     ZONE_CUT(20),
     /** A zone is paused until its replicas have been rebuilt elsewhere, and then returns. */

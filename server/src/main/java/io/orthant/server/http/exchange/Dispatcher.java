@@ -9,6 +9,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.runtime.ThreadPriority;
 import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +37,7 @@ public final class Dispatcher {
     private final AtomicInteger activeRequestCount = new AtomicInteger();
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile boolean isDraining;
-    private final Executor blockingExecutor = task -> Thread.ofVirtual().start(task);
+    private final Executor blockingExecutor = ThreadPriority::startBlockingTask;
 
     /** An import computes for minutes, which would occupy a carrier of the virtual threads. */
     private final Executor streamingExecutor =
