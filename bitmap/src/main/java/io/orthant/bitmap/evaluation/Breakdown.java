@@ -61,6 +61,7 @@ final class Breakdown {
         }
         Workspace.Mark mark = workspace.createMark();
         Operand tag = workspace.openTag(audience.version, key);
+        workspace.prefetcher.loadExtents();
         long size = (long) tag.seek(audience.fromTile, audience.toTile) + tag.tailCount;
         long count = switch (tag.encoding) {
             case TagView.BITSET -> countBitset(tag);
@@ -104,7 +105,8 @@ final class Breakdown {
         for (int tile = audience.fromTile; tile < audience.toTile; tile += batchTiles) {
             long capacity = (long) tag.seek(tile, Math.min(audience.toTile, tile + batchTiles)) + tag.tailCount;
             long rows = workspace.scratch.allocate(capacity * Integer.BYTES);
-            workspace.prefetchSink += tag.prefetchValues();
+            tag.requestElements(workspace.prefetcher);
+            workspace.prefetcher.loadExtents();
             count += RowLists.countMembers(rows, tag.appendRows(rows, 0), audience.words);
             workspace.scratch.releaseTo(position);
             workspace.cost += capacity * Costs.VALUE;

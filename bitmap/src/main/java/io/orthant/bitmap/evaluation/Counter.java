@@ -47,6 +47,7 @@ record Counter(int firstDigit, int digitCount, int overflow, long initialValue) 
                     digitCount,
                     window.locateRegister(overflow));
             Union union = new Union(addends, window);
+            window.workspace.prefetcher.loadExtents();
             union.seek(window);
             List<Operand> denseOperands = new ArrayList<>();
             for (Operand operand : union.operands) {

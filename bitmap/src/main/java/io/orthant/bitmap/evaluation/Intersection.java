@@ -25,9 +25,13 @@ final class Intersection {
         hasKnownUsers = clauses.contains(Clause.KNOWN_USERS);
     }
 
+    /** Loads the directory entries that {@link #open} reads, with overlapping cache misses. */
+    void prefetchEntries(Window window) {
+        window.workspace.prefetchSink += window.version.prefetchEntries(keys);
+    }
+
     /** @param isMasked whether to remove deleted users and rows outside the interval, which a final result needs */
     Union[] open(Window window, boolean isMasked) {
-        window.workspace.prefetchSink += window.version.prefetchEntries(keys);
         boolean masksInterval = isMasked && window.hasMask();
         boolean masksHiddenRows = isMasked && !hasKnownUsers && window.version.hasHiddenRows();
         Union[] unions = new Union[clauses.size() + (masksInterval ? 1 : 0) + (masksHiddenRows ? 1 : 0)];
@@ -47,8 +51,14 @@ final class Intersection {
     /** Returns a step that overwrites {@code register}, which may be an operand, with the result. */
     Step createStep(int register, boolean isMasked) {
         return window -> {
-            Scan scan = Scan.create(window, open(window, isMasked), Bitsets.MAX_SPAN_TILES);
+            prefetchEntries(window);
+            Union[] unions = open(window, isMasked);
+            window.workspace.prefetcher.loadExtents();
+            Scan.prepareUnions(window, unions);
+            Scan scan = Scan.create(window, unions, Bitsets.MAX_SPAN_TILES);
             return () -> {
+                scan.requestOperands();
+                window.workspace.prefetcher.loadExtents();
                 scan.advance(window.locateTile(register, scan.getNextTile()));
                 return scan.getNextTile() < window.toTile;
             };

@@ -23,6 +23,15 @@ final class ListMerger {
                 : operand.isEnumerated();
     }
 
+    /** Requests the memory that {@link #mergeOperands} reads. */
+    static void requestOperands(Operand[] operands, Window window) {
+        for (Operand operand : operands) {
+            if (isMerged(operand, window)) {
+                operand.requestElements(window.workspace.prefetcher);
+            }
+        }
+    }
+
     /** Returns a list whose tiles are unsorted and may have duplicates, or null if it would be empty. */
     static @Nullable Operand mergeOperands(Operand[] operands, Window window) {
         Workspace workspace = window.workspace;
@@ -35,7 +44,6 @@ final class ListMerger {
             if (operand.encoding == TagView.LIST && isMerged(operand, window)) {
                 lists[listCount++] = operand;
                 valueCount += operand.getSize();
-                workspace.prefetchSink += operand.prefetchValues();
             }
         }
         if (valueCount + maxRowCount == 0) {
@@ -59,6 +67,7 @@ final class ListMerger {
             }
         }
         Memory.putInt(starts, window.toTile, count);
+        workspace.cost += (long) listCount * window.getTileCount() * Costs.PROBE;
         Operand merged = workspace.acquireOperand();
         merged.wrap(TagView.LIST, starts, values, window.toTile);
         return merged;

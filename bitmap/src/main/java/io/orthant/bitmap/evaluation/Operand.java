@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -12,7 +13,7 @@ import io.orthant.bitmap.storage.TagView;
 /** A reusable cursor over a set of rows in one of the encodings of {@link TagView}: a tag, a register or a merged list. */
 final class Operand {
     /** The heap keeps this many bytes after every block readable. */
-    private static final int PREFETCHED_START_BYTES = 256;
+    private static final int PREFETCHED_START_BYTES = Integer.getInteger("start", 256);
 
     private final TagView view = new TagView();
 
@@ -20,8 +21,12 @@ final class Operand {
     int tileCount;
     int tailCount;
 
+    /** The address of the first value of a list. */
+    long values;
+
     private long address;
-    private long values;
+
+    /** The number of rows or runs, or -1 before the first seek, so that opening a tag does not wait for its block. */
     private int elementCount;
 
     // The tiles of the last seek, and the indexes of their values, rows or runs.
@@ -35,8 +40,6 @@ final class Operand {
         view.open(version, key);
         wrap(view.getEncoding(), view.getAddress(), view.getValuesAddress(), view.getTileCount());
         tailCount = view.getTailCount();
-        // Nothing waits for this load yet, so the cache misses of successive tags overlap.
-        elementCount = encoding == TagView.BITSET ? 0 : view.getCount();
         return view.wasCold() ? Costs.COLD_LOAD : Costs.OPEN;
     }
 
@@ -48,6 +51,7 @@ final class Operand {
         tileCount = newTileCount;
         tailCount = 0;
         fromIndex = 0;
+        elementCount = -1;
     }
 
     void close() {
@@ -172,21 +176,26 @@ final class Operand {
         return getSize() * Costs.VALUE;
     }
 
-    /** Loads the start of a block together with its header, which saves a sparse tag one or two memory latencies. */
-    int prefetchStart() {
-        return encoding == TagView.BITSET || encoding == TagView.EMPTY
-                ? 0
-                : Memory.touch(address, PREFETCHED_START_BYTES);
+    /** Requests the header of a block together with its start, which saves a sparse tag a memory latency. */
+    void requestStart(Prefetcher prefetcher) {
+        if (encoding != TagView.BITSET && encoding != TagView.EMPTY) {
+            prefetcher.addExtent(address - Integer.BYTES, PREFETCHED_START_BYTES);
+        }
     }
 
-    /** Loads the values of a list into the CPU cache. */
-    int prefetchValues() {
-        if (encoding != TagView.LIST) {
-            return 0;
+    /** Requests the {@link #getSize} elements, unless they are bitsets. */
+    void requestElements(Prefetcher prefetcher) {
+        if (encoding != TagView.BITSET) {
+            long elementBytes = encoding == TagView.LIST ? Character.BYTES : (long) getStride() * Integer.BYTES;
+            prefetcher.addExtent(getElements(), getSize() * elementBytes);
         }
-        long start = getElements();
-        int misalignment = (int) start & (Bitsets.ALIGNMENT - 1);
-        return Memory.touch(start - misalignment, misalignment + getSize() * Character.BYTES);
+    }
+
+    /** Requests the runs that would be in the tiles {@code [from, to)} if all tiles had equally many. */
+    void requestRuns(Prefetcher prefetcher, int from, int to) {
+        long start = (long) elementCount * Math.min(from, tileCount) / tileCount;
+        long end = (long) elementCount * Math.min(to, tileCount) / tileCount;
+        prefetcher.addExtent(address + start * Long.BYTES, (end - start) * Long.BYTES);
     }
 
     private void markBlockMembers(long rows, int count) {
@@ -202,6 +211,9 @@ final class Operand {
 
     private void seekRows() {
         int stride = getStride();
+        if (elementCount < 0) {
+            elementCount = view.getCount();
+        }
         while (fromIndex < elementCount && getTile(fromIndex * stride + stride - 1) < fromTile) {
             fromIndex++;
         }

@@ -56,8 +56,9 @@ final class ProbeScan implements Scan {
         long capacity = 0;
         for (Operand operand : unions[0].operands) {
             capacity += operand.seek(fromTile, nextTile) + operand.tailCount;
-            workspace.prefetchSink += operand.prefetchValues();
+            operand.requestElements(workspace.prefetcher);
         }
+        workspace.prefetcher.loadExtents();
         long rows = workspace.scratch.allocate(capacity * Integer.BYTES);
         int count = 0;
         for (Operand operand : unions[0].operands) {
@@ -83,9 +84,10 @@ final class ProbeScan implements Scan {
         for (Operand operand : union.operands) {
             long byteCount = (long) operand.seek(fromTile, nextTile) * Character.BYTES;
             if (byteCount <= (long) count * PREFETCHED_BYTES_PER_CANDIDATE) {
-                workspace.prefetchSink += operand.prefetchValues();
+                operand.requestElements(workspace.prefetcher);
             }
         }
+        workspace.prefetcher.loadExtents();
         for (Operand operand : union.operands) {
             operand.markMembers(rows, count);
         }

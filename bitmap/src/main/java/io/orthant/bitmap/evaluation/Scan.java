@@ -2,11 +2,12 @@ package io.orthant.bitmap.evaluation;
 
 /** Computes an intersection of unions in one window, a few tiles at a time. */
 sealed interface Scan permits ProbeScan, StreamScan {
-    /** Reorders {@code unions}, and returns the cheaper strategy for them. */
-    static Scan create(Window window, Union[] unions, int spanTiles) {
+    /** Moves {@code unions} to the window, orders them by cardinality, and requests the memory that {@link #create} reads. */
+    static void prepareUnions(Window window, Union[] unions) {
         for (int index = 0; index < unions.length; index++) {
             Union union = unions[index];
             union.seek(window);
+            ListMerger.requestOperands(union.operands, window);
             int position = index;
             for (;
                     position > 0 && !union.isExcluded && unions[position - 1].cardinality > union.cardinality;
@@ -15,6 +16,11 @@ sealed interface Scan permits ProbeScan, StreamScan {
             }
             unions[position] = union;
         }
+    }
+
+    /** Returns the cheaper strategy for prepared unions. */
+    static Scan create(Window window, Union[] unions, int spanTiles) {
+        window.workspace.prefetcher.loadExtents();
         long scanCost = 0;
         for (Union union : unions) {
             scanCost += union.scanCost;
@@ -25,6 +31,9 @@ sealed interface Scan permits ProbeScan, StreamScan {
     }
 
     int getNextTile();
+
+    /** Adds to the prefetcher what the next {@link #advance} would otherwise wait for. */
+    default void requestOperands() {}
 
     /**
      * Returns the cardinality in one or more tiles from {@link #getNextTile} on, and moves past them.

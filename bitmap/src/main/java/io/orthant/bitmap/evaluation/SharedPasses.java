@@ -20,6 +20,10 @@ final class SharedPasses implements Step.Operation {
     /** With more plans, the bitsets of a full span would evict each other from the CPU caches. */
     private static final int MAX_PLANS_WITH_FULL_SPANS = 64;
 
+    /** The plans whose directory entries are loaded together. */
+    private static final int PREFETCHED_PLANS = 16;
+
+    private static final int SPAN = Integer.getInteger("span", 0);
     private final Workspace workspace;
     private final Workspace.Mark mark;
     private final List<Plan> plans;
@@ -66,11 +70,17 @@ final class SharedPasses implements Step.Operation {
         long maxCost = workspace.cost + MAX_OPENING_COST;
         List<Union[]> roots = new ArrayList<>();
         do {
+            if (roots.size() % PREFETCHED_PLANS == 0) {
+                for (int index = nextPosition; index < Math.min(order.length, nextPosition + PREFETCHED_PLANS); index++) {
+                    plans.get(order[index]).root.prefetchEntries(window);
+                }
+            }
             roots.add(plans.get(order[nextPosition++]).root.open(window, true));
         } while (nextPosition < order.length
                 && roots.size() < MAX_PLANS
                 && workspace.cost < maxCost
                 && plans.get(order[nextPosition]).preparation.isEmpty());
+        workspace.prefetcher.loadExtents();
         List<Step> steps = new ArrayList<>(firstPlan.preparation);
         steps.add(_ -> new WindowCounts(window, roots, firstPosition));
         return new Pass(window, steps);
@@ -88,12 +98,14 @@ final class SharedPasses implements Step.Operation {
         private final Scan[] scans;
         private int tile;
         private int turn;
+        private int scanCount;
+        private int prefetchedTurnCount;
 
         WindowCounts(Window window, List<Union[]> roots, int firstPosition) {
             this.window = window;
             this.roots = roots;
             this.firstPosition = firstPosition;
-            spanTiles = roots.size() <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
+            spanTiles = SPAN > 0 ? SPAN : roots.size() <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
             scans = new Scan[roots.size()];
             tile = window.fromTile;
         }
@@ -101,18 +113,47 @@ final class SharedPasses implements Step.Operation {
         @Override
         public boolean advance() {
             for (long maxCost = workspace.cost + UNIT_COST; tile < window.toTile && workspace.cost < maxCost; ) {
-                if (tile == window.fromTile) {
-                    scans[turn] = Scan.create(window, roots.get(turn), spanTiles);
-                }
-                if (scans[turn].getNextTile() == tile) {
-                    counts[order[firstPosition + turn]] += scans[turn].advance(0);
-                }
-                if (++turn == scans.length) {
-                    turn = 0;
-                    tile++;
+                if (scanCount < scans.length) {
+                    createScans();
+                } else {
+                    runTurn();
                 }
             }
             return tile < window.toTile;
+        }
+
+        private void createScans() {
+            int end = scanCount;
+            do {
+                Scan.prepareUnions(window, roots.get(end++));
+            } while (end < scans.length && !workspace.prefetcher.isFull());
+            for (; scanCount < end; scanCount++) {
+                scans[scanCount] = Scan.create(window, roots.get(scanCount), spanTiles);
+            }
+        }
+
+        private void runTurn() {
+            if (turn == prefetchedTurnCount) {
+                prefetchTurns();
+            }
+            if (scans[turn].getNextTile() == tile) {
+                counts[order[firstPosition + turn]] += scans[turn].advance(0);
+            }
+            if (++turn == scans.length) {
+                turn = 0;
+                prefetchedTurnCount = 0;
+                tile++;
+            }
+        }
+
+        private void prefetchTurns() {
+            do {
+                Scan scan = scans[prefetchedTurnCount++];
+                if (scan.getNextTile() == tile) {
+                    scan.requestOperands();
+                }
+            } while (prefetchedTurnCount < scans.length && !workspace.prefetcher.isFull());
+            workspace.prefetcher.loadExtents();
         }
     }
 }

@@ -2,93 +2,165 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
+import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.TagView;
+import java.util.Arrays;
 
 /**
  * Streams the bitsets of all unions through one {@link FusedPass}. The lists and runs of a union are first scattered into a
  * block of scratch memory. Each loop over bitsets starts with a full memory latency, so it covers a <em>span</em> of tiles.
+ *
+ * <p>Between two spans, the other scans of a shared pass evict this one from the CPU cache. So it copies what it needs of
+ * its operands into a few adjacent arrays.
  */
 final class StreamScan implements Scan {
+    /** An element of {@link #bitsets} has its number of tiles in the window above this many bits of address. */
+    private static final int ADDRESS_BITS = 56;
+
+    // The columns of a row of bounds.
+    private static final int BITSETS = 0;
+    private static final int LISTS = 1;
+    private static final int RUNS = 2;
+    private static final int COLUMN_COUNT = 3;
+
     private final Window window;
-    private final Workspace workspace;
     private final int spanTiles;
     private final int unionCount;
     private final boolean isLastExcluded;
 
-    /** Union by union: its bitsets, then its lists and runs. */
-    private final Operand[] operands;
+    /** A row for each union and one for the end, with the index of the first operand of each encoding. */
+    private final char[] bounds;
 
-    /** Union {@code n} has its bitsets from index {@code bounds[2n]} on, and the rest from {@code bounds[2n + 1]} on. */
-    private final int[] bounds;
+    /** At the first tile of the window. */
+    private final long[] bitsets;
+
+    private final long[] listValues;
+    private final Operand[] runs;
+
+    /** A row for each tile of the window and one for the end, with the index of each list's first value. */
+    private final int[] listStarts;
+
+    /** Has a bit for each tile of the window that is the last of a bitset or of the window, and so ends a span. */
+    private final long lastTiles;
 
     /** Has a bit for each union whose bitsets are united in its block, so that the operands fit the pass. */
     private final int unitedUnions;
 
+    /** Relative to the window, like all tiles in the private methods. */
     private int nextTile;
 
     StreamScan(Window window, Union[] unions, int spanTiles) {
         this.window = window;
-        workspace = window.workspace;
-        nextTile = window.fromTile;
         unionCount = unions.length;
         isLastExcluded = unions[unionCount - 1].isExcluded;
-        int capacity = unionCount;
-        for (Union union : unions) {
-            capacity += union.operands.length;
-        }
-        operands = new Operand[capacity];
-        bounds = new int[2 * unionCount + 1];
-        boolean hasBitsets = false;
+        bounds = new char[(unionCount + 1) * COLUMN_COUNT];
+        Buffers buffers = window.workspace.scanBuffers;
         for (int index = 0; index < unionCount; index++) {
-            addUnion(index, unions[index]);
-            hasBitsets |= hasBitset(index, nextTile);
+            collectOperands(index, unions[index], buffers);
         }
+        bitsets = Arrays.copyOf(buffers.bitsets, getBound(unionCount, BITSETS));
+        runs = Arrays.copyOf(buffers.runs, getBound(unionCount, RUNS));
+        listValues = new long[getBound(unionCount, LISTS)];
+        listStarts = new int[(window.getTileCount() + 1) * listValues.length];
+        for (int list = 0; list < listValues.length; list++) {
+            Operand operand = buffers.lists[list];
+            listValues[list] = operand.values;
+            for (int tile = 0; tile <= window.getTileCount(); tile++) {
+                listStarts[tile * listValues.length + list] = operand.getListStart(window.fromTile + tile);
+            }
+        }
+        long ends = 1L << (window.getTileCount() - 1);
+        for (long bitset : bitsets) {
+            ends |= 1L << ((bitset >>> ADDRESS_BITS) - 1);
+        }
+        lastTiles = ends;
         // With nothing to stream, the blocks of a single tile stay in the L1 cache.
-        this.spanTiles = hasBitsets ? spanTiles : 1;
+        this.spanTiles = bitsets.length > 0 ? spanTiles : 1;
         unitedUnions = chooseUnitedUnions();
+    }
+
+    /** Holds the operands of a new scan until their numbers are known. */
+    static final class Buffers {
+        /** A union also has up to two registers, or one and a merged list. */
+        private static final int CAPACITY = FusedPass.MAX_OPERANDS * (Clause.MAX_TAGS + 2);
+
+        private final long[] bitsets = new long[CAPACITY];
+        private final Operand[] lists = new Operand[CAPACITY];
+        private final Operand[] runs = new Operand[CAPACITY];
     }
 
     @Override
     public int getNextTile() {
-        return nextTile;
+        return window.fromTile + nextTile;
+    }
+
+    private static final int PF = Integer.getInteger("pf", 1);
+    private static final int PFMAX = Integer.getInteger("pfmax", 1 << 20);
+    private int requestedTileCount;
+
+    @Override
+    public void requestOperands() {
+        if (findSpanEnd() <= requestedTileCount) {
+            return;
+        }
+        int fromTile = requestedTileCount;
+        requestedTileCount = Math.min(window.getTileCount(), nextTile + Math.max(PF, spanTiles));
+        for (int list = 0; list < listValues.length; list++) {
+            long start = getListStart(list, fromTile);
+            window.workspace.prefetcher.addExtent(
+                    listValues[list] + start * Character.BYTES,
+                    Math.min(PFMAX, (getListStart(list, requestedTileCount) - start) * Character.BYTES));
+        }
+        for (Operand operand : runs) {
+            operand.requestRuns(window.workspace.prefetcher, window.fromTile + fromTile, window.fromTile + requestedTileCount);
+        }
     }
 
     @Override
     public int advance(long target) {
         int fromTile = nextTile;
-        nextTile = findSpanEnd(fromTile);
+        nextTile = findSpanEnd();
         int scatteredUnions = 0;
         for (int union = 0; union < unionCount; union++) {
-            int size = 0;
-            for (int index = bounds[2 * union + 1]; index < bounds[2 * union + 2]; index++) {
-                size += operands[index].seek(fromTile, nextTile);
-                workspace.prefetchSink += operands[index].prefetchValues();
-            }
-            if (size > 0) {
+            if (seekElements(union, fromTile) > 0) {
                 scatteredUnions |= 1 << union;
             } else if (!isExcluded(union) && !hasBitset(union, fromTile)) {
                 Bitsets.clear(target, target == 0 ? 0 : nextTile - fromTile);
-                workspace.cost += Costs.SCRATCH_TILE;
+                window.workspace.cost += Costs.SCRATCH_TILE;
                 return 0;
             }
         }
         for (int union = 0; union < unionCount; union++) {
             addClause(union, fromTile, (scatteredUnions >>> union & 1) != 0);
         }
-        return workspace.fusedPass.execute(target, nextTile - fromTile);
+        return window.workspace.fusedPass.execute(target, nextTile - fromTile);
+    }
+
+    /** Returns the number of a union's values and runs in the span. */
+    private int seekElements(int union, int fromTile) {
+        int count = 0;
+        for (int list = getBound(union, LISTS); list < getBound(union + 1, LISTS); list++) {
+            count += getListStart(list, nextTile) - getListStart(list, fromTile);
+        }
+        for (int index = getBound(union, RUNS); index < getBound(union + 1, RUNS); index++) {
+            count += runs[index].seek(window.fromTile + fromTile, getNextTile());
+        }
+        return count;
     }
 
     private void addClause(int union, int fromTile, boolean isScattered) {
+        Workspace workspace = window.workspace;
         int tileCount = nextTile - fromTile;
         boolean isUnited = (unitedUnions >>> union & 1) != 0;
         int bitsetCount = 0;
-        for (int index = bounds[2 * union]; index < bounds[2 * union + 1]; index++) {
-            if (fromTile < operands[index].tileCount) {
+        for (int index = getBound(union, BITSETS); index < getBound(union + 1, BITSETS); index++) {
+            if (fromTile < bitsets[index] >>> ADDRESS_BITS) {
+                long address = (bitsets[index] & ((1L << ADDRESS_BITS) - 1)) + (long) fromTile * Bitsets.BYTES;
                 bitsetCount++;
                 if (isUnited) {
-                    workspace.bitsetUnion.add(operands[index].getBitset(fromTile));
+                    workspace.bitsetUnion.add(address);
                 } else {
-                    workspace.fusedPass.addOperand(operands[index].getBitset(fromTile));
+                    workspace.fusedPass.addOperand(address);
                 }
             }
         }
@@ -103,28 +175,35 @@ final class StreamScan implements Scan {
         } else if (bitsetCount == 0) {
             return;
         }
-        for (int index = bounds[2 * union + 1]; index < bounds[2 * union + 2]; index++) {
-            workspace.cost += operands[index].scatterTo(block);
-        }
+        scatterElements(union, fromTile, block);
         workspace.fusedPass.endClause(isExcluded(union));
     }
 
-    /** A span ends where a bitset does. */
-    private int findSpanEnd(int fromTile) {
-        int end = Math.min(window.toTile, fromTile + spanTiles);
-        for (int index = 0; index < bounds[2 * unionCount] && end > fromTile + 1; index++) {
-            if (operands[index].tileCount < end
-                    && operands[index].tileCount > fromTile
-                    && operands[index].encoding == TagView.BITSET) {
-                end = operands[index].tileCount;
+    private void scatterElements(int union, int fromTile, long block) {
+        long cost = 0;
+        // Backwards, since the end of the block was written last and is still in the L1 cache.
+        for (int tile = nextTile - 1; tile >= fromTile; tile--) {
+            long bitset = block + (long) (tile - fromTile) * Bitsets.BYTES;
+            for (int list = getBound(union, LISTS); list < getBound(union + 1, LISTS); list++) {
+                int start = getListStart(list, tile);
+                int count = getListStart(list, tile + 1) - start;
+                ValueLists.scatter(bitset, listValues[list] + (long) start * Character.BYTES, count);
+                cost += count * Costs.VALUE;
             }
         }
-        return end;
+        for (int index = getBound(union, RUNS); index < getBound(union + 1, RUNS); index++) {
+            cost += runs[index].scatterTo(block);
+        }
+        window.workspace.cost += cost;
+    }
+
+    private int findSpanEnd() {
+        return nextTile + Math.min(spanTiles, Long.numberOfTrailingZeros(lastTiles >>> nextTile) + 1);
     }
 
     private boolean hasBitset(int union, int tile) {
-        for (int index = bounds[2 * union]; index < bounds[2 * union + 1]; index++) {
-            if (tile < operands[index].tileCount) {
+        for (int index = getBound(union, BITSETS); index < getBound(union + 1, BITSETS); index++) {
+            if (tile < bitsets[index] >>> ADDRESS_BITS) {
                 return true;
             }
         }
@@ -135,24 +214,37 @@ final class StreamScan implements Scan {
         return isLastExcluded && union == unionCount - 1;
     }
 
-    private void addUnion(int index, Union union) {
-        int count = bounds[2 * index];
+    private int getBound(int union, int column) {
+        return bounds[union * COLUMN_COUNT + column];
+    }
+
+    private int getListStart(int list, int tile) {
+        return listStarts[tile * listValues.length + list];
+    }
+
+    private int countOperands(int union, int column) {
+        return getBound(union + 1, column) - getBound(union, column);
+    }
+
+    private void collectOperands(int index, Union union, Buffers buffers) {
+        int end = (index + 1) * COLUMN_COUNT;
+        System.arraycopy(bounds, end - COLUMN_COUNT, bounds, end, COLUMN_COUNT);
         for (Operand operand : union.operands) {
-            if (operand.encoding == TagView.BITSET) {
-                operands[count++] = operand;
+            if (operand.getSize() == 0 || ListMerger.isMerged(operand, window)) {
+                continue;
             }
-        }
-        bounds[2 * index + 1] = count;
-        for (Operand operand : union.operands) {
-            if (operand.encoding != TagView.BITSET && operand.getSize() > 0 && !ListMerger.isMerged(operand, window)) {
-                operands[count++] = operand;
+            switch (operand.encoding) {
+                case TagView.BITSET ->
+                    buffers.bitsets[bounds[end + BITSETS]++] =
+                            (long) operand.getSize() << ADDRESS_BITS | operand.getElements();
+                case TagView.LIST -> buffers.lists[bounds[end + LISTS]++] = operand;
+                default -> buffers.runs[bounds[end + RUNS]++] = operand;
             }
         }
         Operand merged = ListMerger.mergeOperands(union.operands, window);
         if (merged != null) {
-            operands[count++] = merged;
+            buffers.lists[bounds[end + LISTS]++] = merged;
         }
-        bounds[2 * index + 2] = count;
     }
 
     /** Chooses the widest unions until the rest fit one pass. */
@@ -162,9 +254,8 @@ final class StreamScan implements Scan {
             int maxWidth = 0;
             int totalWidth = 0;
             for (int union = 0; union < unionCount; union++) {
-                int width = (united >>> union & 1) != 0
-                        ? 1
-                        : Math.min(bounds[2 * union + 1] + 1, bounds[2 * union + 2]) - bounds[2 * union];
+                int blockCount = Math.min(1, countOperands(union, LISTS) + countOperands(union, RUNS));
+                int width = (united >>> union & 1) != 0 ? 1 : countOperands(union, BITSETS) + blockCount;
                 totalWidth += width;
                 if (width > maxWidth) {
                     maxWidth = width;

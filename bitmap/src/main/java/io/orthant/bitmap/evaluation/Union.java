@@ -25,11 +25,12 @@ final class Union {
     long scanCost;
 
     private final Clause clause;
+    private final int registerCount;
 
     Union(Clause clause, Window window) {
         this.clause = clause;
         isExcluded = clause.isExcluded();
-        int registerCount = clause.registers().size();
+        registerCount = clause.registers().size();
         operands = new Operand[registerCount + clause.tags().size()];
         for (int index = 0; index < operands.length; index++) {
             operands[index] = index < registerCount
@@ -39,7 +40,7 @@ final class Union {
     }
 
     void seek(Window window) {
-        for (int index = 0; index < clause.registers().size(); index++) {
+        for (int index = 0; index < registerCount; index++) {
             operands[index].wrap(
                     TagView.BITSET, window.locateRegister(clause.registers().get(index)), 0, window.toTile);
         }

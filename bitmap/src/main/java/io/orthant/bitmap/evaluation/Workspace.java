@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
+import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.SampleFilter;
 import io.orthant.bitmap.kernel.Scratch;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -31,6 +32,8 @@ final class Workspace {
     final Scratch scratch = new Scratch();
     final BitsetUnion bitsetUnion = new BitsetUnion();
     final FusedPass fusedPass = new FusedPass();
+    final Prefetcher prefetcher = new Prefetcher();
+    final StreamScan.Buffers scanBuffers = new StreamScan.Buffers();
     final long[] sampleIds = new long[SampleFilter.BATCH_IDS];
     final char[] sampleOffsets = new char[SampleFilter.BATCH_IDS];
     final Operand[] mergedLists = new Operand[Clause.MAX_TAGS];
@@ -84,7 +87,7 @@ final class Workspace {
     Operand openTag(RangeVersion version, TagKey key) {
         Operand operand = acquireOperand();
         cost += operand.openTag(version, key);
-        prefetchSink += operand.prefetchStart();
+        operand.requestStart(prefetcher);
         return operand;
     }
 
@@ -98,6 +101,8 @@ final class Workspace {
     }
 
     private void closeOperands(int keptCount) {
+        // Closing a tag may free memory that was requested.
+        prefetcher.reset();
         while (operandCount > keptCount) {
             operands.get(--operandCount).close();
         }
