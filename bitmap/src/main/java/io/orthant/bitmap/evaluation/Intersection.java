@@ -48,14 +48,19 @@ final class Intersection {
         return unions;
     }
 
+    /** Opens the unions for the current window only; see {@link Scan#prepareUnions}. */
+    Union[] openPrepared(Window window, boolean isMasked) {
+        prefetchEntries(window);
+        Union[] unions = open(window, isMasked);
+        window.workspace.prefetcher.loadExtents();
+        Scan.prepareUnions(window, unions);
+        return unions;
+    }
+
     /** Returns a step that overwrites {@code register}, which may be an operand, with the result. */
     Step createStep(int register, boolean isMasked) {
         return window -> {
-            prefetchEntries(window);
-            Union[] unions = open(window, isMasked);
-            window.workspace.prefetcher.loadExtents();
-            Scan.prepareUnions(window, unions);
-            Scan scan = Scan.create(window, unions, Bitsets.MAX_SPAN_TILES);
+            Scan scan = Scan.create(window, openPrepared(window, isMasked), Bitsets.MAX_SPAN_TILES);
             return () -> {
                 scan.requestOperands();
                 window.workspace.prefetcher.loadExtents();

@@ -105,7 +105,7 @@ final class PlanCompiler {
             }
         }
         int directCount = Math.min(tags.size(), Clause.MAX_TAGS);
-        addGroupSteps(tags.subList(directCount, tags.size()), tagAdder);
+        steps.addAll(createGroupSteps(tags.subList(directCount, tags.size()), tagAdder));
         return new Clause(tags.subList(0, directCount), List.of(register), isExcluded);
     }
 
@@ -135,25 +135,32 @@ final class PlanCompiler {
     private void compileCounter(Counter counter, List<Expression> operands, int register) {
         int freeRegister = register + counter.getRegisterCount();
         counter.createResetSteps().forEach(step -> addStep(step, freeRegister - 1));
-        Function<List<TagKey>, Step> tagAdder = group -> counter.createAdditionStep(Clause.ofTags(group));
         List<TagKey> tags = new ArrayList<>();
+        List<Expression.TagMatcher> matchers = new ArrayList<>();
         for (Expression operand : operands) {
             switch (operand) {
                 case Expression.Tag tag -> tags.add(TagKey.of(tag.name()));
-                case Expression.TagMatcher matcher -> steps.add(new PatternStep(matcher, tagAdder));
+                case Expression.TagMatcher matcher -> matchers.add(matcher);
                 default -> {
                     compileInto(operand, freeRegister);
-                    steps.add(counter.createAdditionStep(Clause.ofRegisters(freeRegister)));
+                    steps.add(counter.createAdditionStep(addition -> List.of(addition.createStep(Clause.ofRegisters(freeRegister)))));
                 }
             }
         }
-        addGroupSteps(tags, tagAdder);
+        steps.add(counter.createAdditionStep(addition -> {
+            Function<List<TagKey>, Step> tagAdder = group -> addition.createStep(Clause.ofTags(group));
+            List<Step> tagSteps = createGroupSteps(tags, tagAdder);
+            matchers.forEach(matcher -> tagSteps.add(new PatternStep(matcher, tagAdder)));
+            return tagSteps;
+        }));
     }
 
-    private void addGroupSteps(List<TagKey> tags, Function<List<TagKey>, Step> stepFactory) {
+    private static List<Step> createGroupSteps(List<TagKey> tags, Function<List<TagKey>, Step> stepFactory) {
+        List<Step> groupSteps = new ArrayList<>();
         for (int from = 0; from < tags.size(); from += Clause.MAX_TAGS) {
-            steps.add(stepFactory.apply(tags.subList(from, Math.min(tags.size(), from + Clause.MAX_TAGS))));
+            groupSteps.add(stepFactory.apply(tags.subList(from, Math.min(tags.size(), from + Clause.MAX_TAGS))));
         }
+        return groupSteps;
     }
 
     private void addStep(Step step, int highestRegister) {

@@ -56,19 +56,40 @@ public record BitCounters(long digits, long digitStride, int digitCount, long ov
         }
     }
 
+    /** Adds one bitset to a tile, with the weight of {@code firstDigit}. */
+    void addToDigit(int tile, long addend, int firstDigit) {
+        for (int offset = 0; offset < Bitsets.BYTES; offset += VECTOR_BYTES) {
+            long position = (long) tile * Bitsets.BYTES + offset;
+            LongVector carry = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (addend + offset) & ADDRESS_MASK, ORDER);
+            for (int index = firstDigit; index < digitCount; index++) {
+                long address = (digits + index * digitStride + position) & ADDRESS_MASK;
+                LongVector digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER);
+                digit.lanewise(XOR, carry).intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+                carry = digit.and(carry);
+            }
+            long address = (overflow + position) & ADDRESS_MASK;
+            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER)
+                    .or(carry)
+                    .intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+        }
+    }
+
     /** Increments the counter of each row of a {@link RowLists list}. */
     public void addRows(long rows, int count) {
         for (int index = 0; index < count; index++) {
-            int row = Memory.getInt(rows, index);
-            int carry = 1 << row;
-            for (int digit = 0; digit < digitCount && carry != 0; digit++) {
-                int word = Memory.getInt(digits + digit * digitStride, row >>> 5);
-                Memory.putInt(digits + digit * digitStride, row >>> 5, word ^ carry);
-                carry &= word;
-            }
-            if (carry != 0) {
-                Bitsets.setBit(overflow, row);
-            }
+            incrementDigit(Memory.getInt(rows, index), 0);
+        }
+    }
+
+    void incrementDigit(int row, int firstDigit) {
+        int carry = 1 << row;
+        for (int digit = firstDigit; digit < digitCount && carry != 0; digit++) {
+            int word = Memory.getInt(digits + digit * digitStride, row >>> 5);
+            Memory.putInt(digits + digit * digitStride, row >>> 5, word ^ carry);
+            carry &= word;
+        }
+        if (carry != 0) {
+            Bitsets.setBit(overflow, row);
         }
     }
 }

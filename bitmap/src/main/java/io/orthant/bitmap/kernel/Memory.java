@@ -61,6 +61,10 @@ public final class Memory {
         ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, (base & ADDRESS_MASK) + (long) index * Integer.BYTES, value);
     }
 
+    static void putByte(long address, int value) {
+        ADDRESS_SPACE.set(JAVA_BYTE, address & ADDRESS_MASK, (byte) value);
+    }
+
     public static void putLong(long address, long value) {
         ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, address & ADDRESS_MASK, value);
     }
