@@ -13,15 +13,18 @@ final class Addition {
     /** Per tile. Up to this many members, incrementing their counters one by one beats a pass over the digits. */
     private static final int MAX_SCALAR_VALUES = 32;
 
+    /** The same for byte counters. */
+    private static final int MAX_BUFFERED_VALUES = Integer.getInteger("maxbuf", 128);
+
     /** Per tile. Clearing and flushing the byte counters costs as much as this many increments of the digits. */
-    private static final int MIN_BUFFERED_INCREMENTS = Integer.getInteger("minbuf", 640);
+    private static final int MIN_BUFFERED_INCREMENTS = Integer.getInteger("minbuf", 1536);
 
     private final Window window;
     private final Workspace workspace;
     private final BitCounters counters;
     private final ByteCounters buffer;
 
-    /** The work for all lists so far, if they go to the digits. */
+    /** The members of the sparse operands so far. */
     private long incrementCount;
 
     private boolean isBuffered;
@@ -51,7 +54,7 @@ final class Addition {
         Operand[] operands = new Intersection(List.of(addends)).openPrepared(window, false)[0].operands;
         workspace.prefetcher.loadExtents();
         for (Operand operand : operands) {
-            incrementCount += operand.isEnumerated() ? Math.min(operand.getSize(), getMaxScalarSize()) : 0;
+            incrementCount += isSparse(operand) ? operand.getSize() : 0;
         }
         if (!isBuffered && incrementCount >= (long) MIN_BUFFERED_INCREMENTS * window.getTileCount()) {
             isBuffered = true;
@@ -59,8 +62,7 @@ final class Addition {
         }
         List<Operand> denseOperands = new ArrayList<>();
         for (Operand operand : operands) {
-            boolean isSparse =
-                    operand.encoding == TagView.LIST ? operand.getSize() <= getMaxScalarSize() : operand.isEnumerated();
+            boolean isSparse = isSparse(operand);
             addRows(operand, isSparse);
             if (!isSparse) {
                 denseOperands.add(operand);
@@ -70,8 +72,9 @@ final class Addition {
         return denseOperands.isEmpty() ? Step.Operation.FINISHED : step.start(window);
     }
 
-    private int getMaxScalarSize() {
-        return MAX_SCALAR_VALUES * window.getTileCount();
+    private boolean isSparse(Operand operand) {
+        int maxSize = (isBuffered ? MAX_BUFFERED_VALUES : MAX_SCALAR_VALUES) * window.getTileCount();
+        return operand.encoding == TagView.LIST ? operand.getSize() <= maxSize : operand.isEnumerated();
     }
 
     /** Adds the tail of {@code operand}, and its block too if {@code includesBlock}. */
@@ -102,12 +105,7 @@ final class Addition {
         long[] addends = new long[BitCounters.ADDEND_COUNT];
         int count = 0;
         for (Operand operand : operands) {
-            if (isBuffered && operand.encoding == TagView.LIST) {
-                long position = workspace.scratch.getPosition();
-                long rows = workspace.scratch.allocate((long) operand.getSize() * Integer.BYTES);
-                incrementRows(rows, operand.appendBlockRows(rows, 0));
-                workspace.scratch.releaseTo(position);
-            } else if (operand.getSize() > 0) {
+            if (operand.getSize() > 0) {
                 addends[count] = provideBitset(operand, workspace.getBlock(count));
                 if (++count == addends.length) {
                     counters.addBitsets(tile, addends);

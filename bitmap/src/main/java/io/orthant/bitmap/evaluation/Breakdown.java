@@ -5,10 +5,10 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.ListIterator;
 import java.util.stream.LongStream;
 
 /** Counts the members of one tag after another within an audience. */
@@ -16,32 +16,47 @@ final class Breakdown {
     /** The rows of a list are expanded in batches of about this many, which fit the L1 cache. */
     private static final int BATCH_ROWS = 2048;
 
+    /** The tags whose cache misses overlap. */
+    private static final int BATCH_TAGS = 16;
+
     private final Audience audience;
     private final Workspace workspace;
+    private final Workspace.Mark mark;
+    private final Iterator<TagKey> keys;
+    private final long minCount;
 
-    Breakdown(Audience audience, Workspace workspace) {
+    /** The next tags, of which the first are in {@link #openTags} too. */
+    private final ArrayDeque<TagKey> nextKeys = new ArrayDeque<>();
+
+    private final ArrayDeque<Operand> openTags = new ArrayDeque<>();
+
+    /** @param minCount a tag with a lower count need not be counted exactly */
+    Breakdown(Audience audience, Workspace workspace, Iterator<TagKey> keys, long minCount) {
         this.audience = audience;
         this.workspace = workspace;
+        this.keys = keys;
+        this.minCount = minCount;
+        mark = workspace.createMark();
     }
 
-    /** Returns an operation that writes the count of each of {@code tags} to {@code counts}. */
-    Step.Operation startCounting(List<String> tags, long[] counts) {
-        ListIterator<String> names = tags.listIterator();
+    /** Returns an operation that writes the count of each tag to {@code counts}. */
+    Step.Operation startCounting(long[] counts) {
+        int[] index = {0};
         return () -> {
-            if (names.hasNext()) {
-                counts[names.nextIndex()] = countTag(TagKey.of(names.next()), 0);
+            if (hasNextTag()) {
+                counts[index[0]++] = countNextTag();
             }
-            return names.hasNext();
+            return hasNextTag();
         };
     }
 
-    TagCounts countPage(Iterator<TagKey> keys, int limit, long minCount) {
+    TagCounts countPage(int limit) {
         long omittedBound = 0;
         List<String> tags = new ArrayList<>();
         LongStream.Builder counts = LongStream.builder();
-        while (tags.size() < limit && workspace.cost < Costs.SLICE && keys.hasNext()) {
-            TagKey key = keys.next();
-            long count = countTag(key, minCount);
+        while (tags.size() < limit && workspace.cost < Costs.SLICE && hasNextTag()) {
+            TagKey key = nextKeys.element();
+            long count = countNextTag();
             if (count < minCount) {
                 omittedBound = Math.max(omittedBound, count + 1);
             } else {
@@ -50,26 +65,56 @@ final class Breakdown {
             }
         }
         return new TagCounts(
-                tags, counts.build().toArray(), keys.hasNext() ? keys.next().toString() : null, omittedBound);
+                tags, counts.build().toArray(), hasNextTag() ? nextKeys.element().toString() : null, omittedBound);
     }
 
-    /** Returns the exact count if it is at least {@code minCount}, and otherwise an upper bound below that. */
-    private long countTag(TagKey key, long minCount) {
+    private boolean hasNextTag() {
+        if (nextKeys.isEmpty()) {
+            while (nextKeys.size() < BATCH_TAGS && keys.hasNext()) {
+                nextKeys.add(keys.next());
+            }
+            workspace.prefetchSink += audience.version.prefetchEntries(nextKeys.toArray(new TagKey[0]));
+        }
+        return !nextKeys.isEmpty();
+    }
+
+    /** Returns the exact count if it is at least {@link #minCount}, and otherwise an upper bound below that. */
+    private long countNextTag() {
         workspace.cost += Costs.OPEN;
         if (audience.getCardinality() == 0) {
+            nextKeys.remove();
             return 0;
         }
-        Workspace.Mark mark = workspace.createMark();
-        Operand tag = workspace.openTag(audience.version, key);
-        workspace.prefetcher.loadExtents();
-        long size = (long) tag.seek(audience.fromTile, audience.toTile) + tag.tailCount;
-        long count = switch (tag.encoding) {
+        if (openTags.isEmpty()) {
+            openNextTags();
+        }
+        nextKeys.remove();
+        Operand tag = openTags.remove();
+        return switch (tag.encoding) {
             case TagView.BITSET -> countBitset(tag);
             case TagView.RUNS -> countRuns(tag);
-            default -> size < minCount ? size : countRows(tag);
+            default -> getMaxRowCount(tag) < minCount ? getMaxRowCount(tag) : countRows(tag);
         };
+    }
+
+    /** Stops after a cold tag, so that at most one is in memory. */
+    private void openNextTags() {
         workspace.releaseTo(mark);
-        return count;
+        long maxCost = workspace.cost + Costs.COLD_LOAD;
+        for (Iterator<TagKey> iterator = nextKeys.iterator(); iterator.hasNext() && workspace.cost < maxCost; ) {
+            openTags.add(workspace.openTag(audience.version, iterator.next()));
+        }
+        workspace.prefetcher.loadExtents();
+        for (Operand tag : openTags) {
+            if (tag.seek(audience.fromTile, audience.toTile) < BATCH_ROWS && getMaxRowCount(tag) >= minCount) {
+                tag.requestElements(workspace.prefetcher);
+            }
+        }
+        workspace.prefetcher.loadExtents();
+    }
+
+    private static long getMaxRowCount(Operand list) {
+        return (long) list.getSize() + list.tailCount;
     }
 
     private long countBitset(Operand tag) {

@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ public final class Evaluator {
     public static SlicedEvaluation<long[]> startTagCounts(Audience audience, List<String> tags) {
         long[] counts = new long[tags.size()];
         return new SlicedEvaluation<>(
-                workspace -> new Breakdown(audience, workspace).startCounting(tags, counts), () -> counts);
+                workspace -> new Breakdown(audience, workspace, tags.stream().map(TagKey::of).iterator(), 0).startCounting(counts), () -> counts);
     }
 
     public long count(Plan plan, RangeVersion version, IdInterval interval) {
@@ -111,8 +112,7 @@ public final class Evaluator {
     public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit, long minCount) {
         Workspace workspace = Workspace.acquire();
         try {
-            return new Breakdown(audience, workspace)
-                    .countPage(audience.version.streamTags(prefix, fromTag).iterator(), limit, minCount);
+            return new Breakdown(audience, workspace, audience.version.streamTags(prefix, fromTag).iterator(), minCount).countPage(limit);
         } finally {
             workspace.release();
         }

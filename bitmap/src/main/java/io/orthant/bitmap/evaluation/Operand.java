@@ -176,6 +176,20 @@ final class Operand {
         return getSize() * Costs.VALUE;
     }
 
+    /** Sets the bit of each member's offset in its tile, for all tiles in one bitset. The operand must be enumerated. */
+    void scatterOffsets(long bitset) {
+        if (encoding == TagView.LIST) {
+            ValueLists.scatter(bitset, getElements(), getSize());
+        } else {
+            for (int index = fromIndex; index < toIndex; index++) {
+                Bitsets.setBit(bitset, (char) Memory.getInt(address, index));
+            }
+        }
+        for (int index = 0; index < tailCount; index++) {
+            Bitsets.setBit(bitset, (char) view.getTailRow(index));
+        }
+    }
+
     /** Requests the header of a block together with its start, which saves a sparse tag a memory latency. */
     void requestStart(Prefetcher prefetcher) {
         if (encoding != TagView.BITSET && encoding != TagView.EMPTY) {

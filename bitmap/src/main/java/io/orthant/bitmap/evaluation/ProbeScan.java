@@ -14,6 +14,12 @@ final class ProbeScan implements Scan {
     /** Longer lists are not worth loading whole for the few cache lines that each search reads. */
     private static final int PREFETCHED_BYTES_PER_CANDIDATE = 128;
 
+    /** Setting this many bits of a filter takes as long as one search in a list. */
+    private static final int FILTER_VALUES_PER_PROBE = Integer.getInteger("fv", 8);
+
+    /** A fuller filter passes too many candidates. */
+    private static final int MAX_FILTER_VALUES = Bitsets.BITS / 4;
+
     private final Window window;
     private final Workspace workspace;
     private final Union[] unions;
@@ -80,18 +86,35 @@ final class ProbeScan implements Scan {
         return count;
     }
 
-    private int filterCandidates(Union union, int fromTile, long rows, int count) {
+    private int filterCandidates(Union union, int fromTile, long rows, int candidateCount) {
+        long valueCount = 0;
         for (Operand operand : union.operands) {
-            long byteCount = (long) operand.seek(fromTile, nextTile) * Character.BYTES;
-            if (byteCount <= (long) count * PREFETCHED_BYTES_PER_CANDIDATE) {
+            long size = operand.seek(fromTile, nextTile);
+            valueCount += size;
+            if (size * Character.BYTES <= (long) candidateCount * PREFETCHED_BYTES_PER_CANDIDATE) {
                 operand.requestElements(workspace.prefetcher);
             }
         }
         workspace.prefetcher.loadExtents();
+        long probeCount = (long) candidateCount * union.operands.length;
+        boolean usesFilter = union.isEnumerated
+                && !union.isExcluded
+                && valueCount <= Math.min(MAX_FILTER_VALUES, probeCount * FILTER_VALUES_PER_PROBE - Costs.SCRATCH_TILE);
+        int count = usesFilter ? applyFilter(union, rows, candidateCount) : candidateCount;
         for (Operand operand : union.operands) {
             operand.markMembers(rows, count);
         }
-        workspace.cost += count * Costs.PROBE * union.operands.length;
+        workspace.cost += probeCount * Costs.PROBE;
         return RowLists.retainRows(rows, count, !union.isExcluded);
+    }
+
+    /** Discards most candidates without a search, by a Bloom filter whose hash is the offset of a row in its tile. */
+    private int applyFilter(Union union, long rows, int count) {
+        long filter = workspace.getBlock(0);
+        Bitsets.clear(filter, 1);
+        for (Operand operand : union.operands) {
+            operand.scatterOffsets(filter);
+        }
+        return RowLists.retainOffsets(rows, count, filter);
     }
 }

@@ -88,15 +88,22 @@ public final class Bitsets {
         return (int) counts.reduceLanes(VectorOperators.ADD);
     }
 
+    /** One carry-save adder halves the population counts; see {@link #count}. */
     public static int countIntersection(long left, long right) {
-        LongVector counts = LongVector.zero(SPECIES);
-        for (int offset = 0; offset < BYTES; offset += VECTOR_BYTES) {
-            counts = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (left & ADDRESS_MASK) + offset, ORDER)
-                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (right & ADDRESS_MASK) + offset, ORDER))
-                    .lanewise(VectorOperators.BIT_COUNT)
-                    .add(counts);
+        LongVector ones = LongVector.zero(SPECIES);
+        LongVector counts = ones;
+        for (int offset = 0; offset < BYTES; offset += 2 * VECTOR_BYTES) {
+            long leftAddress = (left & ADDRESS_MASK) + offset;
+            long rightAddress = (right & ADDRESS_MASK) + offset;
+            LongVector bits0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, leftAddress, ORDER)
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, rightAddress, ORDER));
+            LongVector bits1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, leftAddress + VECTOR_BYTES, ORDER)
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, rightAddress + VECTOR_BYTES, ORDER));
+            LongVector sum = bits0.lanewise(VectorOperators.XOR, bits1);
+            counts = bits0.and(bits1).or(sum.and(ones)).lanewise(VectorOperators.BIT_COUNT).add(counts);
+            ones = sum.lanewise(VectorOperators.XOR, ones);
         }
-        return (int) counts.reduceLanes(VectorOperators.ADD);
+        return (int) ones.lanewise(VectorOperators.BIT_COUNT).add(counts).add(counts).reduceLanes(VectorOperators.ADD);
     }
 
     public static int countIntersection(long bitset, long[] words, int offset) {

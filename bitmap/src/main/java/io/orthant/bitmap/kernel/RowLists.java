@@ -118,6 +118,17 @@ public final class RowLists {
         return keptCount;
     }
 
+    /** Keeps the rows whose offset in their tile has its bit set in {@code bitset}, and returns the new count. */
+    public static int retainOffsets(long rows, int count, long bitset) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int row = Memory.getInt(rows, index);
+            Memory.putInt(rows, keptCount & ~MARK, row);
+            keptCount += Bitsets.getBit(bitset, (char) row);
+        }
+        return keptCount;
+    }
+
     /** Keeps one copy of each row, and returns the new count. Allocates a hash table in {@code scratch}. */
     public static int removeDuplicates(long rows, int count, Scratch scratch) {
         int shift = Integer.numberOfLeadingZeros(4 * count);
