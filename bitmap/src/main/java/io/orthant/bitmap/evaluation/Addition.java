@@ -14,10 +14,10 @@ final class Addition {
     private static final int MAX_SCALAR_VALUES = 32;
 
     /** The same for byte counters. */
-    private static final int MAX_BUFFERED_VALUES = Integer.getInteger("maxbuf", 128);
+    private static final int MAX_BUFFERED_VALUES = 128;
 
     /** Per tile. Clearing and flushing the byte counters costs as much as this many increments of the digits. */
-    private static final int MIN_BUFFERED_INCREMENTS = Integer.getInteger("minbuf", 1536);
+    private static final int MIN_BUFFERED_INCREMENTS = 1536;
 
     private final Window window;
     private final Workspace workspace;

@@ -13,7 +13,7 @@ import io.orthant.bitmap.storage.TagView;
 /** A reusable cursor over a set of rows in one of the encodings of {@link TagView}: a tag, a register or a merged list. */
 final class Operand {
     /** The heap keeps this many bytes after every block readable. */
-    private static final int PREFETCHED_START_BYTES = Integer.getInteger("start", 256);
+    private static final int PREFETCHED_START_BYTES = 256;
 
     private final TagView view = new TagView();
 

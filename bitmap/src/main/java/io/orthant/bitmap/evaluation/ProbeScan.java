@@ -15,7 +15,7 @@ final class ProbeScan implements Scan {
     private static final int PREFETCHED_BYTES_PER_CANDIDATE = 128;
 
     /** Setting this many bits of a filter takes as long as one search in a list. */
-    private static final int FILTER_VALUES_PER_PROBE = Integer.getInteger("fv", 8);
+    private static final int FILTER_VALUES_PER_PROBE = 16;
 
     /** A fuller filter passes too many candidates. */
     private static final int MAX_FILTER_VALUES = Bitsets.BITS / 4;

@@ -23,7 +23,6 @@ final class SharedPasses implements Step.Operation {
     /** The plans whose directory entries are loaded together. */
     private static final int PREFETCHED_PLANS = 16;
 
-    private static final int SPAN = Integer.getInteger("span", 0);
     private final Workspace workspace;
     private final Workspace.Mark mark;
     private final List<Plan> plans;
@@ -105,7 +104,7 @@ final class SharedPasses implements Step.Operation {
             this.window = window;
             this.roots = roots;
             this.firstPosition = firstPosition;
-            spanTiles = SPAN > 0 ? SPAN : roots.size() <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
+            spanTiles = roots.size() <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
             scans = new Scan[roots.size()];
             tile = window.fromTile;
         }

@@ -2,6 +2,7 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
+import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.TagView;
 import java.util.Arrays;
@@ -94,25 +95,17 @@ final class StreamScan implements Scan {
         return window.fromTile + nextTile;
     }
 
-    private static final int PF = Integer.getInteger("pf", 1);
-    private static final int PFMAX = Integer.getInteger("pfmax", 1 << 20);
-    private int requestedTileCount;
-
     @Override
     public void requestOperands() {
-        if (findSpanEnd() <= requestedTileCount) {
-            return;
-        }
-        int fromTile = requestedTileCount;
-        requestedTileCount = Math.min(window.getTileCount(), nextTile + Math.max(PF, spanTiles));
+        Prefetcher prefetcher = window.workspace.prefetcher;
+        int toTile = findSpanEnd();
         for (int list = 0; list < listValues.length; list++) {
-            long start = getListStart(list, fromTile);
-            window.workspace.prefetcher.addExtent(
-                    listValues[list] + start * Character.BYTES,
-                    Math.min(PFMAX, (getListStart(list, requestedTileCount) - start) * Character.BYTES));
+            long start = getListStart(list, nextTile);
+            prefetcher.addExtent(
+                    listValues[list] + start * Character.BYTES, (getListStart(list, toTile) - start) * Character.BYTES);
         }
         for (Operand operand : runs) {
-            operand.requestRuns(window.workspace.prefetcher, window.fromTile + fromTile, window.fromTile + requestedTileCount);
+            operand.requestRuns(prefetcher, getNextTile(), window.fromTile + toTile);
         }
     }
 

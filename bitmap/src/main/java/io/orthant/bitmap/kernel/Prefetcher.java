@@ -11,7 +11,7 @@ import jdk.incubator.vector.LongVector;
  */
 public final class Prefetcher {
     /** Enough to amortize the latency of the first load, and few enough for the L1 cache. */
-    private static final int BATCH_LINES = Integer.getInteger("lines", 384);
+    private static final int BATCH_LINES = 384;
 
     private static final long[] LINE_OFFSETS =
             LongVector.zero(SPECIES).addIndex(ALIGNMENT).toArray();
