@@ -4,6 +4,7 @@ import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Query;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
@@ -12,7 +13,11 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** The roofline of a count: it finds the resident tags and reads each of their cache lines once, but computes nothing. */
-record OperandLoader(OrthantEngine orthant) implements Engine {
+record OperandLoader(OrthantEngine orthant, Prefetcher prefetcher) implements Engine {
+    OperandLoader(OrthantEngine orthant) {
+        this(orthant, new Prefetcher());
+    }
+
     @Override
     public String getName() {
         return "Only loading";
@@ -46,13 +51,14 @@ record OperandLoader(OrthantEngine orthant) implements Engine {
                     view.open(version, key);
                     sum += loadExtent(view.getAddress(), (int) view.getByteCount());
                 }
+                prefetcher.loadExtents();
             }
         }
         return sum;
     }
 
     /** Several streams with one instruction per cache line keep the most lines in flight (journal/evaluator.md). */
-    private static int loadExtent(long address, int byteCount) {
+    private int loadExtent(long address, int byteCount) {
         long part = byteCount < 4 * Bitsets.BYTES ? 0 : (byteCount / 8 & -Bitsets.ALIGNMENT) - Bitsets.ALIGNMENT;
         int sum = 0;
         for (int index = 0, end = (int) part / Integer.BYTES; index < end; index += Bitsets.ALIGNMENT / Integer.BYTES) {
@@ -65,6 +71,7 @@ record OperandLoader(OrthantEngine orthant) implements Engine {
                     | Memory.getInt(address + 6 * part, index)
                     | Memory.getInt(address + 7 * part, index);
         }
-        return sum | Memory.touch(address + 8 * part, byteCount - 8 * (int) part);
+        prefetcher.addExtent(address + 8 * part, byteCount - 8 * part);
+        return sum;
     }
 }

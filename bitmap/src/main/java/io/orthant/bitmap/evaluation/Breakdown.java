@@ -65,7 +65,10 @@ final class Breakdown {
             }
         }
         return new TagCounts(
-                tags, counts.build().toArray(), hasNextTag() ? nextKeys.element().toString() : null, omittedBound);
+                tags,
+                counts.build().toArray(),
+                hasNextTag() ? nextKeys.element().toString() : null,
+                omittedBound);
     }
 
     private boolean hasNextTag() {

@@ -73,7 +73,13 @@ public final class Evaluator {
     public static SlicedEvaluation<long[]> startTagCounts(Audience audience, List<String> tags) {
         long[] counts = new long[tags.size()];
         return new SlicedEvaluation<>(
-                workspace -> new Breakdown(audience, workspace, tags.stream().map(TagKey::of).iterator(), 0).startCounting(counts), () -> counts);
+                workspace -> new Breakdown(
+                                audience,
+                                workspace,
+                                tags.stream().map(TagKey::of).iterator(),
+                                0)
+                        .startCounting(counts),
+                () -> counts);
     }
 
     public long count(Plan plan, RangeVersion version, IdInterval interval) {
@@ -112,7 +118,12 @@ public final class Evaluator {
     public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit, long minCount) {
         Workspace workspace = Workspace.acquire();
         try {
-            return new Breakdown(audience, workspace, audience.version.streamTags(prefix, fromTag).iterator(), minCount).countPage(limit);
+            return new Breakdown(
+                            audience,
+                            workspace,
+                            audience.version.streamTags(prefix, fromTag).iterator(),
+                            minCount)
+                    .countPage(limit);
         } finally {
             workspace.release();
         }

@@ -143,7 +143,8 @@ final class PlanCompiler {
                 case Expression.TagMatcher matcher -> matchers.add(matcher);
                 default -> {
                     compileInto(operand, freeRegister);
-                    steps.add(counter.createAdditionStep(addition -> List.of(addition.createStep(Clause.ofRegisters(freeRegister)))));
+                    steps.add(counter.createAdditionStep(
+                            addition -> List.of(addition.createStep(Clause.ofRegisters(freeRegister)))));
                 }
             }
         }

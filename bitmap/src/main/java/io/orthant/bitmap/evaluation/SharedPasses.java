@@ -70,7 +70,9 @@ final class SharedPasses implements Step.Operation {
         List<Union[]> roots = new ArrayList<>();
         do {
             if (roots.size() % PREFETCHED_PLANS == 0) {
-                for (int index = nextPosition; index < Math.min(order.length, nextPosition + PREFETCHED_PLANS); index++) {
+                for (int index = nextPosition;
+                        index < Math.min(order.length, nextPosition + PREFETCHED_PLANS);
+                        index++) {
                     plans.get(order[index]).root.prefetchEntries(window);
                 }
             }

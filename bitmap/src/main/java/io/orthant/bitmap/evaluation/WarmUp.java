@@ -55,6 +55,8 @@ final class WarmUp {
         List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
         Plan sample = Plan.compile(
                 ExpressionParser.parse("(t1 AND SAMPLE(0, 10, salt)) OR (t15 AND NOT SAMPLE(0, 10, salt))"));
+        // Enough short lists for byte counters, which wrap around.
+        Plan wideCounter = Plan.compile(ExpressionParser.parse("AT_LEAST(50, t*" + ", t4*".repeat(400) + ")"));
         Evaluator evaluator = Evaluator.getForCurrentThread();
         for (int round = 0; round < ROUND_COUNT && !isCancelled.getAsBoolean(); round++) {
             applyUpdates();
@@ -64,6 +66,9 @@ final class WarmUp {
             }
             evaluator.countAll(plans, version, new IdInterval(round % 2, Long.MAX_VALUE));
             evaluator.count(sample, version, IdInterval.ALL);
+            if (round % 8 == 0) {
+                evaluator.count(wideCounter, version, IdInterval.ALL);
+            }
             Plan plan = plans.get(round % PLAN_COUNT);
             evaluator.countOverlaps(plans.subList(0, OVERLAP_COUNT), version, IdInterval.ALL);
             evaluator.countTags(evaluator.materialize(plan, version, IdInterval.ALL), "", null, TAG_COUNT);

@@ -60,7 +60,8 @@ public record BitCounters(long digits, long digitStride, int digitCount, long ov
     void addToDigit(int tile, long addend, int firstDigit) {
         for (int offset = 0; offset < Bitsets.BYTES; offset += VECTOR_BYTES) {
             long position = (long) tile * Bitsets.BYTES + offset;
-            LongVector carry = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (addend + offset) & ADDRESS_MASK, ORDER);
+            LongVector carry =
+                    LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (addend + offset) & ADDRESS_MASK, ORDER);
             for (int index = firstDigit; index < digitCount; index++) {
                 long address = (digits + index * digitStride + position) & ADDRESS_MASK;
                 LongVector digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER);

@@ -100,10 +100,14 @@ public final class Bitsets {
             LongVector bits1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, leftAddress + VECTOR_BYTES, ORDER)
                     .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, rightAddress + VECTOR_BYTES, ORDER));
             LongVector sum = bits0.lanewise(VectorOperators.XOR, bits1);
-            counts = bits0.and(bits1).or(sum.and(ones)).lanewise(VectorOperators.BIT_COUNT).add(counts);
+            counts = bits0.and(bits1)
+                    .or(sum.and(ones))
+                    .lanewise(VectorOperators.BIT_COUNT)
+                    .add(counts);
             ones = sum.lanewise(VectorOperators.XOR, ones);
         }
-        return (int) ones.lanewise(VectorOperators.BIT_COUNT).add(counts).add(counts).reduceLanes(VectorOperators.ADD);
+        return (int)
+                ones.lanewise(VectorOperators.BIT_COUNT).add(counts).add(counts).reduceLanes(VectorOperators.ADD);
     }
 
     public static int countIntersection(long bitset, long[] words, int offset) {

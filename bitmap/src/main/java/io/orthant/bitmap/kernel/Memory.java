@@ -69,15 +69,6 @@ public final class Memory {
         ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, address & ADDRESS_MASK, value);
     }
 
-    /** Reads each cache line of an extent, and returns a meaningless value that keeps the JIT from removing the reads. */
-    public static int touch(long address, int byteCount) {
-        int sum = 0;
-        for (long offset = 0; offset < byteCount; offset += Bitsets.ALIGNMENT) {
-            sum |= ADDRESS_SPACE.get(JAVA_INT_UNALIGNED, (address & ADDRESS_MASK) + offset);
-        }
-        return sum;
-    }
-
     public static boolean hasBytes(long address, byte[] expected) {
         return MemorySegment.mismatch(
                         ADDRESS_SPACE,

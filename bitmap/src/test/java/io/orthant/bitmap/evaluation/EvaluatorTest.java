@@ -129,6 +129,60 @@ class EvaluatorTest {
                 .containsExactly(expected));
     }
 
+    /** User {@code n} has {@code n} tags, so some byte counters wrap around twice. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 128, 129, 256, 257, 600})
+    void countsManySparseTagsPerUser(int threshold) {
+        int tagCount = 700;
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        batch.append(
+                UpdateBatch.Kind.ADD,
+                "dense",
+                IdSet.of(LongStream.range(0, 1 << 21).toArray()));
+        for (int index = 0; index < tagCount; index++) {
+            long[] ids = LongStream.rangeClosed(index + 1, tagCount)
+                    .map(user -> user * 2_991)
+                    .toArray();
+            batch.append(UpdateBatch.Kind.ADD, "t" + index, IdSet.of(ids));
+        }
+        RangeStore store = RangeStore.create(heap, IdInterval.ALL);
+        store.apply(batch.build());
+
+        assertThat(startCount("AT_LEAST(" + threshold + ", t*)", store.getVersion())
+                        .finish())
+                .containsExactly(tagCount - threshold + 1);
+        assertThat(startCount(joinOperands(threshold, " XOR ", "t%d"), store.getVersion())
+                        .finish())
+                .containsExactly(IntStream.rangeClosed(1, tagCount)
+                        .map(user -> Math.min(user, threshold) % 2)
+                        .sum());
+    }
+
+    @Test
+    void distinguishesSparseRowsWithTheSameOffsetInDifferentTiles() {
+        RangeStore store = RangeStore.create(heap, IdInterval.ALL);
+        store.apply(new UpdateBatch.Builder()
+                .append(
+                        UpdateBatch.Kind.ADD,
+                        "dense",
+                        IdSet.of(LongStream.range(0, 4 << 16).toArray()))
+                .append(
+                        UpdateBatch.Kind.ADD,
+                        "a",
+                        IdSet.of(LongStream.range(0, 60)
+                                .map(offset -> (offset % 3 << 16) + offset)
+                                .toArray()))
+                .append(
+                        UpdateBatch.Kind.ADD,
+                        "b",
+                        IdSet.of(LongStream.range(0, 60)
+                                .map(offset -> (offset % 4 << 16) + offset)
+                                .toArray()))
+                .build());
+
+        assertThat(startCount("a AND b", store.getVersion()).finish()).containsExactly(15);
+    }
+
     @Test
     void leavesNoStateBehindWhenClosedHalfWay() {
         RangeVersion version = createManyTags();
