@@ -1,5 +1,6 @@
 package io.orthant.server.runtime;
 
+import java.util.function.LongToDoubleFunction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
@@ -26,12 +27,13 @@ final class CpuBudget {
 
     private final int coreCount;
     private final double guaranteedShare;
-    private final LoadAverage countLoad;
+    /** From a time to the load of counts per core. */
+private final LongToDoubleFunction countLoad;
     private final Map<Long, DecayingSum> usedNanosByClient = new HashMap<>();
     private double balanceNanos;
     private long refillNanos;
 
-    CpuBudget(int coreCount, double guaranteedShare, LoadAverage countLoad, long now) {
+    CpuBudget(int coreCount, double guaranteedShare, LongToDoubleFunction countLoad, long now) {
         this.coreCount = coreCount;
         this.guaranteedShare = guaranteedShare;
         this.countLoad = countLoad;
@@ -39,7 +41,7 @@ final class CpuBudget {
     }
 
     double getCoreLimit(long now) {
-        double divisor = 1 + LOAD_WEIGHT * countLoad.getAverage(now) / coreCount;
+        double divisor = 1 + LOAD_WEIGHT * countLoad.applyAsDouble(now);
         return coreCount * Math.max(guaranteedShare, 1 / (divisor * divisor));
     }
 

@@ -1,5 +1,7 @@
 package io.orthant.server.runtime;
 
+import java.util.function.LongToDoubleFunction;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -52,7 +54,10 @@ public final class Scheduler {
     /** The same for maintenance. Checkpoints must keep up with the updates, and repair must end. */
     private static final double MIN_BACKGROUND_SHARE = 0.1;
 
-    /** What it costs to hand a slice to a worker. */
+    /** A node that takes part in this many counts per second limits bulk work as if each core had a count slice. */
+private static final double BUSY_COUNTS_PER_SECOND = 100;
+
+/** What it costs to hand a slice to a worker. */
     private static final long MIN_COST_NANOS = 5_000;
 
     private static final int MAX_IDLE_ACCOUNT_COUNT = 1_024;
@@ -84,6 +89,7 @@ public final class Scheduler {
 
     private final Platform platform;
     private final LoadAverage countLoad;
+private final DecayingSum countsPerSecond;
     private final List<WorkClass> classes = new ArrayList<>();
 
     private volatile boolean isDraining;
@@ -92,12 +98,19 @@ public final class Scheduler {
         this.platform = platform;
         long now = platform.getNanoTime();
         countLoad = new LoadAverage(now);
+countsPerSecond = new DecayingSum(SECONDS.toNanos(1), now);
+LongToDoubleFunction ownLoad = nanos -> countLoad.getAverage(nanos) / coreCount;
+LongToDoubleFunction bulkLoad = nanos -> Math.max(ownLoad.applyAsDouble(nanos), Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
         for (Priority priority : List.of(Priority.INTERACTIVE, Priority.WRITE, Priority.BULK, Priority.BACKGROUND)) {
-            double share = priority == Priority.BULK ? MIN_BULK_SHARE : MIN_BACKGROUND_SHARE;
+            CpuBudget budget = switch (priority) {
+case BULK -> new CpuBudget(coreCount, MIN_BULK_SHARE, bulkLoad, now);
+case BACKGROUND -> new CpuBudget(coreCount, MIN_BACKGROUND_SHARE, ownLoad, now);
+default -> null;
+};
             classes.add(new WorkClass(
                     priority,
                     new ClassQueue(priority.getWorkerCount(coreCount), heapBytes),
-                    priority.isDeferrable() ? new CpuBudget(coreCount, share, countLoad, now) : null));
+                    budget));
             registerMetrics(classes.getLast(), metrics);
         }
     }
@@ -119,7 +132,15 @@ public final class Scheduler {
         return accounts.computeIfAbsent(clientId, _ -> createAccount(priority, clientId));
     }
 
-    /** Lifts the limits, so that the threads that wait for a slice finish soon. */
+    /**
+ * Reports a count that this node coordinates or attests. Leaders evaluate, so the others have no count slices, but
+ * counts still wait for their event loops.
+ */
+public synchronized void recordCount() {
+countsPerSecond.addValue(1, platform.getNanoTime());
+}
+
+/** Lifts the limits, so that the threads that wait for a slice finish soon. */
     void startDraining() {
         isDraining = true;
         classes.forEach(workClass -> dispatchSlices(workClass.priority, false));

@@ -338,7 +338,10 @@ public final class QueryCoordinator {
             ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
         ReadContext context = createContext(options, result);
-        ClientQueues.Query query = new ClientQueues.Query(
+        if (isCheap) {
+services.environment().workers().getScheduler().recordCount();
+}
+ClientQueues.Query query = new ClientQueues.Query(
                 context.deadlineNanos(),
                 result::isDone,
                 endListener -> runRequest(context, reader, result, endListener),

@@ -63,7 +63,10 @@ public final class FrameService {
                             : new Response.FrameResult(List.of(), List.of(), List.of()));
             return;
         }
-        List<Attestation> attestations = new ArrayList<>(frame.targets().size());
+        if (!frame.isBulk()) {
+environment.workers().getScheduler().recordCount();
+}
+List<Attestation> attestations = new ArrayList<>(frame.targets().size());
         List<Route> routes = new ArrayList<>(0);
         List<Assignment> evaluators = new ArrayList<>();
         for (Request.Target target : frame.targets()) {
