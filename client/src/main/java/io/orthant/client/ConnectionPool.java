@@ -1,5 +1,8 @@
 package io.orthant.client;
 
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.time.Duration;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -34,11 +37,14 @@ final class ConnectionPool implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
     private static final int MAX_CHUNK_BYTES = 1 << 16;
 
-    /** Shorter than the idle timeouts of nodes and common proxies, so that no request meets a closing connection. */
-    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /**
+ * Per node. A handshake takes milliseconds of CPU, so one for each request that a short pause has delayed would prolong
+ * the pause to a second (journal/one-scheduler.md).
+ */
+private static final int MAX_HANDSHAKE_COUNT = 2;
 
     private final @Nullable SSLContext sslContext;
-    private final Map<URI, Deque<Connection>> idleConnections = new ConcurrentHashMap<>();
+    private final Map<URI, NodeConnections> connectionsByUrl = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private final SharedEventLoops sharedLoops;
     private final EventLoopGroup eventLoops;
@@ -52,22 +58,11 @@ final class ConnectionPool implements AutoCloseable {
     }
 
     /** Returns an idle or new connection. A failure has a {@link ConnectException} as its cause. */
-    CompletableFuture<Connection> acquire(URI url) {
+    CompletableFuture<Connection> acquire(URI url, Duration timeout) {
         if (isClosed) {
             return CompletableFuture.failedFuture(createConnectFailure(url, null));
         }
-        Deque<Connection> idle = idleConnections.computeIfAbsent(url, key -> new ConcurrentLinkedDeque<>());
-        Connection oldest = idle.peekLast();
-        if (oldest != null && oldest.getIdleNanos() > MAX_IDLE_NANOS && idle.removeLastOccurrence(oldest)) {
-            oldest.getChannel().close();
-        }
-        for (Connection connection = idle.pollFirst(); connection != null; connection = idle.pollFirst()) {
-            if (connection.getChannel().isActive() && connection.getIdleNanos() <= MAX_IDLE_NANOS) {
-                return CompletableFuture.completedFuture(connection);
-            }
-            connection.getChannel().close();
-        }
-        return connect(url, idle);
+        return connectionsByUrl.computeIfAbsent(url, this::createNodeConnections).acquireConnection(timeout);
     }
 
     @Override
@@ -79,7 +74,11 @@ final class ConnectionPool implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Connection> connect(URI url, Deque<Connection> idle) {
+    private NodeConnections createNodeConnections(URI url) {
+return new NodeConnections(url.getScheme().equals("https") ? MAX_HANDSHAKE_COUNT : Integer.MAX_VALUE, idleListener -> connect(url, idleListener), () -> createConnectFailure(url, new TimeoutException("no connection became available within the timeout")));
+}
+
+private CompletableFuture<Connection> connect(URI url, Consumer<Connection> idleListener) {
         boolean isTls = url.getScheme().equals("https");
         String host = url.getHost().replace("[", "").replace("]", "");
         int port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;
@@ -97,7 +96,7 @@ final class ConnectionPool implements AutoCloseable {
                                 .addLast(
                                         new HttpClientCodec(
                                                 new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES), false, false),
-                                        new Connection(url, channel, idle::addFirst));
+                                        new Connection(url, channel, idleListener));
                         channels.add(channel);
                         channel.closeFuture().addListener(closed -> channels.remove(channel));
                     }
@@ -129,7 +128,7 @@ final class ConnectionPool implements AutoCloseable {
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         engine.setSSLParameters(parameters);
-        SslHandler handler = new SslHandler(engine);
+        SslHandler handler = new SslHandler(engine, sharedLoops.getHandshakeExecutor());
         handler.setHandshakeTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
         return handler;
     }

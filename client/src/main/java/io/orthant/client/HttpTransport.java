@@ -47,7 +47,7 @@ final class HttpTransport implements AutoCloseable {
     CompletableFuture<byte[]> send(URI url, Request request, Duration timeout) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         ConnectionPool pool = request.kind().isInteractive() ? interactivePool : bulkPool;
-        pool.acquire(url).whenComplete((connection, failure) -> {
+        pool.acquire(url, timeout).whenComplete((connection, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(failure);
                 return;
@@ -71,7 +71,7 @@ final class HttpTransport implements AutoCloseable {
                 Request.BINARY);
         HttpUtil.setTransferEncodingChunked(request, true);
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        Connection connection = Dispatcher.await(bulkPool.acquire(url));
+        Connection connection = Dispatcher.await(bulkPool.acquire(url, timeout));
         Channel channel = connection.getChannel();
         try {
             byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
@@ -98,7 +98,7 @@ final class HttpTransport implements AutoCloseable {
     InputStream download(URI url, Request request) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         ResponseStream stream = new ResponseStream(result, request.timeout());
-        Connection connection = Dispatcher.await(bulkPool.acquire(url));
+        Connection connection = Dispatcher.await(bulkPool.acquire(url, request.timeout()));
         try {
             connection.start(new Connection.Exchange(createRequest(url, request), null, stream, result));
             awaitWithin(url, stream.getOpened(), request.timeout());

@@ -1,5 +1,8 @@
 package io.orthant.client;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -23,13 +26,20 @@ final class SharedEventLoops {
 
     private final String threadName;
     private final int maxThreadCount;
+private final Executor handshakeExecutor;
     private @Nullable EventLoopGroup group;
     private int referenceCount;
 
     private SharedEventLoops(String threadName, int maxThreadCount) {
         this.threadName = threadName;
         this.maxThreadCount = maxThreadCount;
-    }
+handshakeExecutor = new ThreadPoolExecutor(0, 1, QUIET_PERIOD_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(threadName + "-tls", true));
+}
+
+/** Returns the thread that verifies certificates, so that responses on open connections do not wait for it. */
+Executor getHandshakeExecutor() {
+return handshakeExecutor;
+}
 
     synchronized EventLoopGroup acquire() {
         if (group == null) {
