@@ -1,5 +1,8 @@
 package io.orthant.bitmap.storage;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.Queue;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.rows.RowSet;
@@ -9,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a range on its way into a file. Any thread may read it until the store finishes or aborts it. */
 public final class Checkpoint {
-    private final RangeVersion version;
+    /** The store's later changes, if this checkpoint renumbers the rows. */
+final Queue<Consumer<RangeContent>> changesToReplay = new ConcurrentLinkedQueue<>();
+
+private final RangeVersion version;
     private final boolean isRenumbering;
 
     Checkpoint(RangeVersion version, boolean isRenumbering) {

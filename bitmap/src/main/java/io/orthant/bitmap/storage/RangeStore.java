@@ -26,8 +26,7 @@ public final class RangeStore implements AutoCloseable {
 
     private final EvictionClock evictionClock = new EvictionClock();
 
-    /** The changes since the running checkpoint began, if it renumbers the rows. */
-    private final List<Consumer<RangeContent>> changesToReplay = new ArrayList<>();
+    
 
     private long replayBytes;
     private int nextMovedPage;
@@ -214,7 +213,7 @@ public final class RangeStore implements AutoCloseable {
             if (!checkpoint.isRenumbering()) {
                 throw new IllegalArgumentException("the checkpoint of " + version.getInterval() + " does not renumber");
             }
-            changesToReplay.forEach(reopened::editContent);
+            reopened.replayChanges(checkpoint);
             version.release();
             version = reopened.version.retain();
             content = reopened.content;
@@ -223,7 +222,17 @@ public final class RangeStore implements AutoCloseable {
         }
     }
 
-    /** Gives up a checkpoint, also after {@link #close}; the next one includes its changes. */
+    /**
+ * Repeats on this store, which was loaded from the file of a renumbering {@code checkpoint}, the changes that the original store
+ * has had so far. That store may change meanwhile; {@link #finishRenumbering} repeats the rest.
+ */
+public void replayChanges(Checkpoint checkpoint) {
+for (int count = checkpoint.changesToReplay.size(); count > 0; count--) {
+editContent(checkpoint.changesToReplay.remove());
+}
+}
+
+/** Gives up a checkpoint, also after {@link #close}; the next one includes its changes. */
     public void abortCheckpoint(Checkpoint checkpoint) {
         endCheckpoint(checkpoint);
     }
@@ -242,7 +251,7 @@ public final class RangeStore implements AutoCloseable {
             throw new IllegalStateException("not the running checkpoint of " + version.getInterval());
         }
         runningCheckpoint = null;
-        changesToReplay.clear();
+        
         replayBytes = 0;
         checkpoint.getVersion().release();
     }
@@ -280,7 +289,7 @@ public final class RangeStore implements AutoCloseable {
             edit.accept(target);
         };
         if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
-            changesToReplay.add(change);
+            runningCheckpoint.changesToReplay.add(change);
             replayBytes += retainedBytes;
         }
         editContent(change);

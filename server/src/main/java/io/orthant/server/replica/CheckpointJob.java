@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
 final class CheckpointJob {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointJob.class);
 
-    enum Result {
+    private static final int REPLAY_PASS_COUNT = 3;
+
+enum Result {
         SAVED,
         FAILED,
         /** The replica was closed, or a snapshot or a restore replaced its store. */
@@ -114,6 +116,10 @@ final class CheckpointJob {
         files.add(file);
         if (checkpoint.isRenumbering()) {
             renumberedStore = segmentFiles.loadStore(image, files);
+// Updates and counts wait for the final replay, so it should have only the changes of the last pass.
+for (int pass = 0; pass < REPLAY_PASS_COUNT; pass++) {
+renumberedStore.replayChanges(checkpoint);
+}
         }
         return files;
     }
