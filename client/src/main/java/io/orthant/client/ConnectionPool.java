@@ -41,17 +41,29 @@ final class ConnectionPool implements AutoCloseable {
  * Per node. A handshake takes milliseconds of CPU, so one for each request that a short pause has delayed would prolong
  * the pause to a second (journal/one-scheduler.md).
  */
-private static final int MAX_HANDSHAKE_COUNT = 2;
+private static final int MAX_HANDSHAKE_COUNT = 4;
 
-    private final @Nullable SSLContext sslContext;
+/** Pacing starts at this many open connections, plus one per node. */
+private static final int UNPACED_CONNECTION_COUNT = 24;
+
+    /** Well below a query's default timeout. */
+private static final long MAX_HANDSHAKE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+private final @Nullable SSLContext sslContext;
     private final Map<URI, NodeConnections> connectionsByUrl = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private final SharedEventLoops sharedLoops;
     private final EventLoopGroup eventLoops;
-    private volatile boolean isClosed;
+    private final long handshakeIntervalNanos;
+private long nextHandshakeNanos = System.nanoTime();
+private volatile boolean isClosed;
 
-    /** A null {@code sslContext} means the JDK's default, which is loaded only if a URL needs it. */
-    ConnectionPool(@Nullable SSLContext sslContext, SharedEventLoops sharedLoops) {
+    /**
+ * @param sslContext null for the JDK's default, which is loaded only if a URL needs it
+ * @param handshakeInterval between the TLS connections that a large pool opens
+ */
+    ConnectionPool(@Nullable SSLContext sslContext, SharedEventLoops sharedLoops, Duration handshakeInterval) {
+handshakeIntervalNanos = handshakeInterval.toNanos();
         this.sharedLoops = sharedLoops;
         eventLoops = sharedLoops.acquire();
         this.sslContext = sslContext;
@@ -75,7 +87,27 @@ private static final int MAX_HANDSHAKE_COUNT = 2;
     }
 
     private NodeConnections createNodeConnections(URI url) {
-return new NodeConnections(url.getScheme().equals("https") ? MAX_HANDSHAKE_COUNT : Integer.MAX_VALUE, idleListener -> connect(url, idleListener), () -> createConnectFailure(url, new TimeoutException("no connection became available within the timeout")));
+boolean isTls = url.getScheme().equals("https");
+return new NodeConnections(isTls ? MAX_HANDSHAKE_COUNT : Integer.MAX_VALUE, idleListener -> connectAfter(isTls ? reserveHandshake() : 0, url, idleListener), () -> createConnectFailure(url, new TimeoutException("no connection became available within the timeout")));
+}
+
+/** Returns the nanoseconds for which the caller must delay its handshake. */
+private synchronized long reserveHandshake() {
+if (channels.size() < UNPACED_CONNECTION_COUNT + connectionsByUrl.size()) {
+return 0;
+}
+long now = System.nanoTime();
+long delayNanos = Math.max(0, nextHandshakeNanos - now);
+nextHandshakeNanos = now + Math.min(MAX_HANDSHAKE_DELAY_NANOS, delayNanos + handshakeIntervalNanos);
+return delayNanos;
+}
+
+private CompletableFuture<Connection> connectAfter(long delayNanos, URI url, Consumer<Connection> idleListener) {
+if (delayNanos == 0) {
+return connect(url, idleListener);
+}
+return CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
+.thenCompose(ignored -> isClosed ? CompletableFuture.failedFuture(createConnectFailure(url, null)) : connect(url, idleListener));
 }
 
 private CompletableFuture<Connection> connect(URI url, Consumer<Connection> idleListener) {

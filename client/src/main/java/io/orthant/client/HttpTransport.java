@@ -30,7 +30,10 @@ final class HttpTransport implements AutoCloseable {
     /** Large enough that a hand-off to the event loop is cheap per byte. */
     private static final int UPLOAD_CHUNK_BYTES = 1 << 18;
 
-    private final ConnectionPool interactivePool;
+    /** A fifth of a core. Hundreds of exports gain nothing from opening their connections sooner, since nodes pace them. */
+private static final Duration BULK_HANDSHAKE_INTERVAL = Duration.ofMillis(40);
+
+private final ConnectionPool interactivePool;
 
     /** Long requests would otherwise take the open connections, and leave counts to open new ones. */
     private final ConnectionPool bulkPool;
@@ -38,8 +41,8 @@ final class HttpTransport implements AutoCloseable {
     private final @Nullable String authorization;
 
     HttpTransport(ClientOptions options) {
-        interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE);
-        bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK);
+        interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE, Duration.ZERO);
+        bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK, BULK_HANDSHAKE_INTERVAL);
         authorization = options.token == null ? null : "Bearer " + options.token;
     }
 

@@ -33,10 +33,12 @@ private final Executor handshakeExecutor;
     private SharedEventLoops(String threadName, int maxThreadCount) {
         this.threadName = threadName;
         this.maxThreadCount = maxThreadCount;
-handshakeExecutor = new ThreadPoolExecutor(0, 1, QUIET_PERIOD_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(threadName + "-tls", true));
+ThreadPoolExecutor executor = new ThreadPoolExecutor(maxThreadCount / 2, maxThreadCount / 2, QUIET_PERIOD_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(threadName + "-tls", true));
+executor.allowCoreThreadTimeOut(true);
+handshakeExecutor = executor;
 }
 
-/** Returns the thread that verifies certificates, so that responses on open connections do not wait for it. */
+/** Returns the threads that verify certificates, so that responses on open connections do not wait for that. */
 Executor getHandshakeExecutor() {
 return handshakeExecutor;
 }

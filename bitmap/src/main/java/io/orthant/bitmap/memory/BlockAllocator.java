@@ -143,7 +143,7 @@ final class BlockAllocator {
         return spareRegions.pop();
     }
 
-    private long getSpareBytes() {
+    long getSpareBytes() {
         return spareRegions.stream().mapToLong(region -> region.byteCount).sum();
     }
 

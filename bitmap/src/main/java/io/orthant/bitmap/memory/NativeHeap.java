@@ -143,7 +143,12 @@ public final class NativeHeap implements AutoCloseable {
         return allocator.getReservedBytes();
     }
 
-    public long getBudgetBytes() {
+    /** Returns the part of the reserved bytes that {@link #refillSpareRegions} keeps ready. */
+public synchronized long getSpareBytes() {
+return allocator.getSpareBytes();
+}
+
+public long getBudgetBytes() {
         return budgetBytes;
     }
 

@@ -50,7 +50,7 @@ final class Defragmenter {
         long neededBytes = updatePeakBytes();
         if (!isRunning
                 && environment.loop().getNanoTime() - nextRoundNanos >= 0
-                && heap.getReservedBytes() - neededBytes > Math.max(MIN_FREE_BYTES, neededBytes / FREE_DIVISOR)) {
+                && heap.getReservedBytes() - heap.getSpareBytes() - neededBytes > Math.max(MIN_FREE_BYTES, neededBytes / FREE_DIVISOR)) {
             isRunning = true;
             initialFreeBytes = getFreeBytes();
             unvisitedReplicas.addAll(replicas);
@@ -99,6 +99,6 @@ final class Defragmenter {
     }
 
     private long getFreeBytes() {
-        return heap.getReservedBytes() - heap.getUsedBytes();
+        return heap.getReservedBytes() - heap.getSpareBytes() - heap.getUsedBytes();
     }
 }

@@ -28,7 +28,7 @@ final class ClassQueue {
     private final FairQuota startedTasks;
 
     /** From this many started tasks on, only an account that has none may start one. */
-    private final int softStartedLimit;
+    private int softStartedLimit;
 
     private int idleWorkerCount;
     private int waitingCount;
@@ -40,7 +40,12 @@ final class ClassQueue {
         startedTasks = new FairQuota(softStartedLimit + heapBytes / HEAP_BYTES_PER_EXTRA_TASK);
     }
 
-    void addSlice(Slice slice) {
+    /** Each started task holds a version of its range, which updates then copy, so a throttled class starts fewer. */
+void setCoreLimit(double coreLimit) {
+softStartedLimit = (int) Math.ceil(2 * coreLimit);
+}
+
+void addSlice(Slice slice) {
         Account account = slice.account;
         switch (slice.kind) {
             case FIRST, ACTION -> account.firstSlices.add(slice);

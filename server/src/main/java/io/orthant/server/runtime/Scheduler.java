@@ -214,7 +214,10 @@ countsPerSecond.addValue(1, platform.getNanoTime());
 
     private synchronized @Nullable Slice takeSlice(Priority priority) {
         WorkClass workClass = getWorkClass(priority);
-        LongPredicate isEligible = _ -> true;
+        if (priority == Priority.BULK) {
+workClass.queue.setCoreLimit(getCoreLimit(Objects.requireNonNull(workClass.budget)));
+}
+LongPredicate isEligible = _ -> true;
         if (!workClass.queue.hasRunnableSlice(isEligible)) {
             return null;
         }
