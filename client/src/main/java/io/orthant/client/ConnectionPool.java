@@ -1,8 +1,5 @@
 package io.orthant.client;
 
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
-import java.time.Duration;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,14 +16,15 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
-import java.util.Deque;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -38,32 +36,32 @@ final class ConnectionPool implements AutoCloseable {
     private static final int MAX_CHUNK_BYTES = 1 << 16;
 
     /**
- * Per node. A handshake takes milliseconds of CPU, so one for each request that a short pause has delayed would prolong
- * the pause to a second (journal/one-scheduler.md).
- */
-private static final int MAX_HANDSHAKE_COUNT = 4;
+     * Per node. A handshake takes milliseconds of CPU, so one for each request that a short pause has delayed would prolong
+     * the pause to a second (journal/one-scheduler.md).
+     */
+    private static final int MAX_HANDSHAKE_COUNT = 4;
 
-/** Pacing starts at this many open connections, plus one per node. */
-private static final int UNPACED_CONNECTION_COUNT = 24;
+    /** Pacing starts at this many open connections, plus one per node. */
+    private static final int UNPACED_CONNECTION_COUNT = 24;
 
     /** Well below a query's default timeout. */
-private static final long MAX_HANDSHAKE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    private static final long MAX_HANDSHAKE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
-private final @Nullable SSLContext sslContext;
+    private final @Nullable SSLContext sslContext;
     private final Map<URI, NodeConnections> connectionsByUrl = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private final SharedEventLoops sharedLoops;
     private final EventLoopGroup eventLoops;
     private final long handshakeIntervalNanos;
-private long nextHandshakeNanos = System.nanoTime();
-private volatile boolean isClosed;
+    private long nextHandshakeNanos = System.nanoTime();
+    private volatile boolean isClosed;
 
     /**
- * @param sslContext null for the JDK's default, which is loaded only if a URL needs it
- * @param handshakeInterval between the TLS connections that a large pool opens
- */
+     * @param sslContext null for the JDK's default, which is loaded only if a URL needs it
+     * @param handshakeInterval between the TLS connections that a large pool opens
+     */
     ConnectionPool(@Nullable SSLContext sslContext, SharedEventLoops sharedLoops, Duration handshakeInterval) {
-handshakeIntervalNanos = handshakeInterval.toNanos();
+        handshakeIntervalNanos = handshakeInterval.toNanos();
         this.sharedLoops = sharedLoops;
         eventLoops = sharedLoops.acquire();
         this.sslContext = sslContext;
@@ -74,7 +72,9 @@ handshakeIntervalNanos = handshakeInterval.toNanos();
         if (isClosed) {
             return CompletableFuture.failedFuture(createConnectFailure(url, null));
         }
-        return connectionsByUrl.computeIfAbsent(url, this::createNodeConnections).acquireConnection(timeout);
+        return connectionsByUrl
+                .computeIfAbsent(url, this::createNodeConnections)
+                .acquireConnection(timeout);
     }
 
     @Override
@@ -87,30 +87,37 @@ handshakeIntervalNanos = handshakeInterval.toNanos();
     }
 
     private NodeConnections createNodeConnections(URI url) {
-boolean isTls = url.getScheme().equals("https");
-return new NodeConnections(isTls ? MAX_HANDSHAKE_COUNT : Integer.MAX_VALUE, idleListener -> connectAfter(isTls ? reserveHandshake() : 0, url, idleListener), () -> createConnectFailure(url, new TimeoutException("no connection became available within the timeout")));
-}
+        boolean isTls = url.getScheme().equals("https");
+        return new NodeConnections(
+                isTls ? MAX_HANDSHAKE_COUNT : Integer.MAX_VALUE,
+                idleListener -> connectAfter(isTls ? reserveHandshake() : 0, url, idleListener),
+                () -> createConnectFailure(
+                        url, new TimeoutException("no connection became available within the timeout")));
+    }
 
-/** Returns the nanoseconds for which the caller must delay its handshake. */
-private synchronized long reserveHandshake() {
-if (channels.size() < UNPACED_CONNECTION_COUNT + connectionsByUrl.size()) {
-return 0;
-}
-long now = System.nanoTime();
-long delayNanos = Math.max(0, nextHandshakeNanos - now);
-nextHandshakeNanos = now + Math.min(MAX_HANDSHAKE_DELAY_NANOS, delayNanos + handshakeIntervalNanos);
-return delayNanos;
-}
+    /** Returns the nanoseconds for which the caller must delay its handshake. */
+    private synchronized long reserveHandshake() {
+        if (channels.size() < UNPACED_CONNECTION_COUNT + connectionsByUrl.size()) {
+            return 0;
+        }
+        long now = System.nanoTime();
+        long delayNanos = Math.max(0, nextHandshakeNanos - now);
+        nextHandshakeNanos = now + Math.min(MAX_HANDSHAKE_DELAY_NANOS, delayNanos + handshakeIntervalNanos);
+        return delayNanos;
+    }
 
-private CompletableFuture<Connection> connectAfter(long delayNanos, URI url, Consumer<Connection> idleListener) {
-if (delayNanos == 0) {
-return connect(url, idleListener);
-}
-return CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
-.thenCompose(ignored -> isClosed ? CompletableFuture.failedFuture(createConnectFailure(url, null)) : connect(url, idleListener));
-}
+    private CompletableFuture<Connection> connectAfter(long delayNanos, URI url, Consumer<Connection> idleListener) {
+        if (delayNanos == 0) {
+            return connect(url, idleListener);
+        }
+        return CompletableFuture.runAsync(
+                        () -> {}, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
+                .thenCompose(ignored -> isClosed
+                        ? CompletableFuture.failedFuture(createConnectFailure(url, null))
+                        : connect(url, idleListener));
+    }
 
-private CompletableFuture<Connection> connect(URI url, Consumer<Connection> idleListener) {
+    private CompletableFuture<Connection> connect(URI url, Consumer<Connection> idleListener) {
         boolean isTls = url.getScheme().equals("https");
         String host = url.getHost().replace("[", "").replace("]", "");
         int port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;

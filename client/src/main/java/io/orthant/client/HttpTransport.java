@@ -31,9 +31,9 @@ final class HttpTransport implements AutoCloseable {
     private static final int UPLOAD_CHUNK_BYTES = 1 << 18;
 
     /** A fifth of a core. Hundreds of exports gain nothing from opening their connections sooner, since nodes pace them. */
-private static final Duration BULK_HANDSHAKE_INTERVAL = Duration.ofMillis(40);
+    private static final Duration BULK_HANDSHAKE_INTERVAL = Duration.ofMillis(40);
 
-private final ConnectionPool interactivePool;
+    private final ConnectionPool interactivePool;
 
     /** Long requests would otherwise take the open connections, and leave counts to open new ones. */
     private final ConnectionPool bulkPool;

@@ -27,7 +27,10 @@ final class NodeConnections {
     private int connectingCount;
 
     /** @param connector opens a connection that passes itself to the consumer whenever it becomes idle */
-    NodeConnections(int maxConnectingCount, Function<Consumer<Connection>, CompletableFuture<Connection>> connector, Supplier<RuntimeException> timeoutFactory) {
+    NodeConnections(
+            int maxConnectingCount,
+            Function<Consumer<Connection>, CompletableFuture<Connection>> connector,
+            Supplier<RuntimeException> timeoutFactory) {
         this.maxConnectingCount = maxConnectingCount;
         this.connector = connector;
         this.timeoutFactory = timeoutFactory;
@@ -87,7 +90,9 @@ final class NodeConnections {
     }
 
     private void releaseConnection(Connection connection) {
-        for (Waiter waiter = takeWaiterOrAddIdle(connection); waiter != null; waiter = takeWaiterOrAddIdle(connection)) {
+        for (Waiter waiter = takeWaiterOrAddIdle(connection);
+                waiter != null;
+                waiter = takeWaiterOrAddIdle(connection)) {
             if (System.nanoTime() - waiter.deadlineNanos < 0) {
                 waiter.result.complete(connection);
                 return;

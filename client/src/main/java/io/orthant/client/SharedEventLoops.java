@@ -1,12 +1,12 @@
 package io.orthant.client;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.Executor;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,22 +26,28 @@ final class SharedEventLoops {
 
     private final String threadName;
     private final int maxThreadCount;
-private final Executor handshakeExecutor;
+    private final Executor handshakeExecutor;
     private @Nullable EventLoopGroup group;
     private int referenceCount;
 
     private SharedEventLoops(String threadName, int maxThreadCount) {
         this.threadName = threadName;
         this.maxThreadCount = maxThreadCount;
-ThreadPoolExecutor executor = new ThreadPoolExecutor(maxThreadCount / 2, maxThreadCount / 2, QUIET_PERIOD_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(threadName + "-tls", true));
-executor.allowCoreThreadTimeOut(true);
-handshakeExecutor = executor;
-}
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                maxThreadCount / 2,
+                maxThreadCount / 2,
+                QUIET_PERIOD_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(threadName + "-tls", true));
+        executor.allowCoreThreadTimeOut(true);
+        handshakeExecutor = executor;
+    }
 
-/** Returns the threads that verify certificates, so that responses on open connections do not wait for that. */
-Executor getHandshakeExecutor() {
-return handshakeExecutor;
-}
+    /** Returns the threads that verify certificates, so that responses on open connections do not wait for that. */
+    Executor getHandshakeExecutor() {
+        return handshakeExecutor;
+    }
 
     synchronized EventLoopGroup acquire() {
         if (group == null) {

@@ -17,12 +17,15 @@ class NodeConnectionsTest {
     private final List<CompletableFuture<Connection>> attempts = new ArrayList<>();
     private final List<Consumer<Connection>> idleListeners = new ArrayList<>();
     private final Connection connection = new Connection(URI.create("https://node"), new EmbeddedChannel(), idle -> {});
-    private final NodeConnections connections = new NodeConnections(2, idleListener -> {
-        CompletableFuture<Connection> attempt = new CompletableFuture<>();
-        attempts.add(attempt);
-        idleListeners.add(idleListener);
-        return attempt;
-    }, IllegalStateException::new);
+    private final NodeConnections connections = new NodeConnections(
+            2,
+            idleListener -> {
+                CompletableFuture<Connection> attempt = new CompletableFuture<>();
+                attempts.add(attempt);
+                idleListeners.add(idleListener);
+                return attempt;
+            },
+            IllegalStateException::new);
 
     @Test
     void limitsAttemptsAndServesWaitersWithReusedConnections() {
@@ -59,6 +62,8 @@ class NodeConnectionsTest {
     }
 
     private List<CompletableFuture<Connection>> acquireConnections(int count) {
-        return Stream.generate(() -> connections.acquireConnection(Duration.ofMinutes(1))).limit(count).toList();
+        return Stream.generate(() -> connections.acquireConnection(Duration.ofMinutes(1)))
+                .limit(count)
+                .toList();
     }
 }

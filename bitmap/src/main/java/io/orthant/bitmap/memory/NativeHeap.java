@@ -144,11 +144,11 @@ public final class NativeHeap implements AutoCloseable {
     }
 
     /** Returns the part of the reserved bytes that {@link #refillSpareRegions} keeps ready. */
-public synchronized long getSpareBytes() {
-return allocator.getSpareBytes();
-}
+    public synchronized long getSpareBytes() {
+        return allocator.getSpareBytes();
+    }
 
-public long getBudgetBytes() {
+    public long getBudgetBytes() {
         return budgetBytes;
     }
 

@@ -1,21 +1,21 @@
 package io.orthant.bitmap.storage;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.Queue;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a range on its way into a file. Any thread may read it until the store finishes or aborts it. */
 public final class Checkpoint {
     /** The store's later changes, if this checkpoint renumbers the rows. */
-final Queue<Consumer<RangeContent>> changesToReplay = new ConcurrentLinkedQueue<>();
+    final Queue<Consumer<RangeContent>> changesToReplay = new ConcurrentLinkedQueue<>();
 
-private final RangeVersion version;
+    private final RangeVersion version;
     private final boolean isRenumbering;
 
     Checkpoint(RangeVersion version, boolean isRenumbering) {

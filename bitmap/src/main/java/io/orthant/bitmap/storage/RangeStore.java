@@ -26,8 +26,6 @@ public final class RangeStore implements AutoCloseable {
 
     private final EvictionClock evictionClock = new EvictionClock();
 
-    
-
     private long replayBytes;
     private int nextMovedPage;
     private long clockMillis;
@@ -223,16 +221,16 @@ public final class RangeStore implements AutoCloseable {
     }
 
     /**
- * Repeats on this store, which was loaded from the file of a renumbering {@code checkpoint}, the changes that the original store
- * has had so far. That store may change meanwhile; {@link #finishRenumbering} repeats the rest.
- */
-public void replayChanges(Checkpoint checkpoint) {
-for (int count = checkpoint.changesToReplay.size(); count > 0; count--) {
-editContent(checkpoint.changesToReplay.remove());
-}
-}
+     * Repeats on this store, which was loaded from the file of a renumbering {@code checkpoint}, the changes that the original store
+     * has had so far. That store may change meanwhile; {@link #finishRenumbering} repeats the rest.
+     */
+    public void replayChanges(Checkpoint checkpoint) {
+        for (int count = checkpoint.changesToReplay.size(); count > 0; count--) {
+            editContent(checkpoint.changesToReplay.remove());
+        }
+    }
 
-/** Gives up a checkpoint, also after {@link #close}; the next one includes its changes. */
+    /** Gives up a checkpoint, also after {@link #close}; the next one includes its changes. */
     public void abortCheckpoint(Checkpoint checkpoint) {
         endCheckpoint(checkpoint);
     }
@@ -251,7 +249,7 @@ editContent(checkpoint.changesToReplay.remove());
             throw new IllegalStateException("not the running checkpoint of " + version.getInterval());
         }
         runningCheckpoint = null;
-        
+
         replayBytes = 0;
         checkpoint.getVersion().release();
     }

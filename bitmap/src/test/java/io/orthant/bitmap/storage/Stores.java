@@ -44,12 +44,13 @@ public final class Stores {
         files.add(SegmentFile.open("segment", new ByteArrayFile(output.toByteArray())));
         SegmentSource source = new SegmentSource(files, _ -> {});
         if (checkpoint.isRenumbering()) {
-            RangeStore reopened = source.loadStore(store.getHeap(), checkpoint.getVersion().getInterval());
-// About half of the checkpoints replay their changes in advance.
-if (output.size() % 2 == 0) {
-reopened.replayChanges(checkpoint);
-}
-store.finishRenumbering(checkpoint, reopened);
+            RangeStore reopened =
+                    source.loadStore(store.getHeap(), checkpoint.getVersion().getInterval());
+            // About half of the checkpoints replay their changes in advance.
+            if (output.size() % 2 == 0) {
+                reopened.replayChanges(checkpoint);
+            }
+            store.finishRenumbering(checkpoint, reopened);
         } else {
             store.finishCheckpoint(checkpoint, source);
         }

@@ -25,7 +25,7 @@ final class CheckpointJob {
 
     private static final int REPLAY_PASS_COUNT = 3;
 
-enum Result {
+    enum Result {
         SAVED,
         FAILED,
         /** The replica was closed, or a snapshot or a restore replaced its store. */
@@ -116,10 +116,10 @@ enum Result {
         files.add(file);
         if (checkpoint.isRenumbering()) {
             renumberedStore = segmentFiles.loadStore(image, files);
-// Updates and counts wait for the final replay, so it should have only the changes of the last pass.
-for (int pass = 0; pass < REPLAY_PASS_COUNT; pass++) {
-renumberedStore.replayChanges(checkpoint);
-}
+            // Updates and counts wait for the final replay, so it should have only the changes of the last pass.
+            for (int pass = 0; pass < REPLAY_PASS_COUNT; pass++) {
+                renumberedStore.replayChanges(checkpoint);
+            }
         }
         return files;
     }

@@ -50,7 +50,8 @@ final class Defragmenter {
         long neededBytes = updatePeakBytes();
         if (!isRunning
                 && environment.loop().getNanoTime() - nextRoundNanos >= 0
-                && heap.getReservedBytes() - heap.getSpareBytes() - neededBytes > Math.max(MIN_FREE_BYTES, neededBytes / FREE_DIVISOR)) {
+                && heap.getReservedBytes() - heap.getSpareBytes() - neededBytes
+                        > Math.max(MIN_FREE_BYTES, neededBytes / FREE_DIVISOR)) {
             isRunning = true;
             initialFreeBytes = getFreeBytes();
             unvisitedReplicas.addAll(replicas);

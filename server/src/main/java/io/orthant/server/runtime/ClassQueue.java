@@ -41,11 +41,11 @@ final class ClassQueue {
     }
 
     /** Each started task holds a version of its range, which updates then copy, so a throttled class starts fewer. */
-void setCoreLimit(double coreLimit) {
-softStartedLimit = (int) Math.ceil(2 * coreLimit);
-}
+    void setCoreLimit(double coreLimit) {
+        softStartedLimit = (int) Math.ceil(2 * coreLimit);
+    }
 
-void addSlice(Slice slice) {
+    void addSlice(Slice slice) {
         Account account = slice.account;
         switch (slice.kind) {
             case FIRST, ACTION -> account.firstSlices.add(slice);

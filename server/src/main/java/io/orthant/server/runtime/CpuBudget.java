@@ -1,10 +1,10 @@
 package io.orthant.server.runtime;
 
-import java.util.function.LongToDoubleFunction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * The token bucket of a class of work that gives way to counts. Its rate falls with the number of count slices that run or
@@ -28,7 +28,8 @@ final class CpuBudget {
     private final int coreCount;
     private final double guaranteedShare;
     /** From a time to the load of counts per core. */
-private final LongToDoubleFunction countLoad;
+    private final LongToDoubleFunction countLoad;
+
     private final Map<Long, DecayingSum> usedNanosByClient = new HashMap<>();
     private double balanceNanos;
     private long refillNanos;

@@ -1,9 +1,8 @@
 package io.orthant.server.runtime;
 
-import java.util.function.LongToDoubleFunction;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
@@ -17,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +55,9 @@ public final class Scheduler {
     private static final double MIN_BACKGROUND_SHARE = 0.1;
 
     /** A node that takes part in this many counts per second limits bulk work as if each core had a count slice. */
-private static final double BUSY_COUNTS_PER_SECOND = 100;
+    private static final double BUSY_COUNTS_PER_SECOND = 100;
 
-/** What it costs to hand a slice to a worker. */
+    /** What it costs to hand a slice to a worker. */
     private static final long MIN_COST_NANOS = 5_000;
 
     private static final int MAX_IDLE_ACCOUNT_COUNT = 1_024;
@@ -89,7 +89,7 @@ private static final double BUSY_COUNTS_PER_SECOND = 100;
 
     private final Platform platform;
     private final LoadAverage countLoad;
-private final DecayingSum countsPerSecond;
+    private final DecayingSum countsPerSecond;
     private final List<WorkClass> classes = new ArrayList<>();
 
     private volatile boolean isDraining;
@@ -98,19 +98,17 @@ private final DecayingSum countsPerSecond;
         this.platform = platform;
         long now = platform.getNanoTime();
         countLoad = new LoadAverage(now);
-countsPerSecond = new DecayingSum(SECONDS.toNanos(1), now);
-LongToDoubleFunction ownLoad = nanos -> countLoad.getAverage(nanos) / coreCount;
-LongToDoubleFunction bulkLoad = nanos -> Math.max(ownLoad.applyAsDouble(nanos), Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
+        countsPerSecond = new DecayingSum(SECONDS.toNanos(1), now);
+        LongToDoubleFunction ownLoad = nanos -> countLoad.getAverage(nanos) / coreCount;
+        LongToDoubleFunction bulkLoad = nanos -> Math.max(
+                ownLoad.applyAsDouble(nanos), Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
         for (Priority priority : List.of(Priority.INTERACTIVE, Priority.WRITE, Priority.BULK, Priority.BACKGROUND)) {
             CpuBudget budget = switch (priority) {
-case BULK -> new CpuBudget(coreCount, MIN_BULK_SHARE, bulkLoad, now);
-case BACKGROUND -> new CpuBudget(coreCount, MIN_BACKGROUND_SHARE, ownLoad, now);
-default -> null;
-};
-            classes.add(new WorkClass(
-                    priority,
-                    new ClassQueue(priority.getWorkerCount(coreCount), heapBytes),
-                    budget));
+                case BULK -> new CpuBudget(coreCount, MIN_BULK_SHARE, bulkLoad, now);
+                case BACKGROUND -> new CpuBudget(coreCount, MIN_BACKGROUND_SHARE, ownLoad, now);
+                default -> null;
+            };
+            classes.add(new WorkClass(priority, new ClassQueue(priority.getWorkerCount(coreCount), heapBytes), budget));
             registerMetrics(classes.getLast(), metrics);
         }
     }
@@ -133,14 +131,14 @@ default -> null;
     }
 
     /**
- * Reports a count that this node coordinates or attests. Leaders evaluate, so the others have no count slices, but
- * counts still wait for their event loops.
- */
-public synchronized void recordCount() {
-countsPerSecond.addValue(1, platform.getNanoTime());
-}
+     * Reports a count that this node coordinates or attests. Leaders evaluate, so the others have no count slices, but
+     * counts still wait for their event loops.
+     */
+    public synchronized void recordCount() {
+        countsPerSecond.addValue(1, platform.getNanoTime());
+    }
 
-/** Lifts the limits, so that the threads that wait for a slice finish soon. */
+    /** Lifts the limits, so that the threads that wait for a slice finish soon. */
     void startDraining() {
         isDraining = true;
         classes.forEach(workClass -> dispatchSlices(workClass.priority, false));
@@ -215,9 +213,9 @@ countsPerSecond.addValue(1, platform.getNanoTime());
     private synchronized @Nullable Slice takeSlice(Priority priority) {
         WorkClass workClass = getWorkClass(priority);
         if (priority == Priority.BULK) {
-workClass.queue.setCoreLimit(getCoreLimit(Objects.requireNonNull(workClass.budget)));
-}
-LongPredicate isEligible = _ -> true;
+            workClass.queue.setCoreLimit(getCoreLimit(Objects.requireNonNull(workClass.budget)));
+        }
+        LongPredicate isEligible = _ -> true;
         if (!workClass.queue.hasRunnableSlice(isEligible)) {
             return null;
         }

@@ -69,19 +69,19 @@ class SchedulerTest implements Scheduler.Platform {
     }
 
     @Test
-void bulkWorkSlowsDownOnANodeThatOnlyAttestsCounts() {
-AtomicInteger bulk = submitQueries(Priority.BULK, 1, 2, 100_000);
-for (int millis = 0; millis < 3_000; millis += 4) {
-bulk.set(millis == 2_000 ? 0 : bulk.get());
-scheduler.recordCount();
-runForMillis(4);
-}
+    void bulkWorkSlowsDownOnANodeThatOnlyAttestsCounts() {
+        AtomicInteger bulk = submitQueries(Priority.BULK, 1, 2, 100_000);
+        for (int millis = 0; millis < 3_000; millis += 4) {
+            bulk.set(millis == 2_000 ? 0 : bulk.get());
+            scheduler.recordCount();
+            runForMillis(4);
+        }
 
-assertThat(bulk).as("2 cores / 16").hasValueBetween(120, 130);
-}
+        assertThat(bulk).as("2 cores / 16").hasValueBetween(120, 130);
+    }
 
-@Test
-void shortQueryRepaysNoDebtOfAnotherClient() {
+    @Test
+    void shortQueryRepaysNoDebtOfAnotherClient() {
         submitQueries(Priority.INTERACTIVE, 1, 2, 10_000);
         scheduler.createAccount(Priority.BULK, 1).execute(() -> SlicedThread.chargeTime(1_000 * Scheduler.SLICE_NANOS));
         runForMillis(100);

@@ -339,9 +339,9 @@ public final class QueryCoordinator {
         CompletableFuture<T> result = new CompletableFuture<>();
         ReadContext context = createContext(options, result);
         if (isCheap) {
-services.environment().workers().getScheduler().recordCount();
-}
-ClientQueues.Query query = new ClientQueues.Query(
+            services.environment().workers().getScheduler().recordCount();
+        }
+        ClientQueues.Query query = new ClientQueues.Query(
                 context.deadlineNanos(),
                 result::isDone,
                 endListener -> runRequest(context, reader, result, endListener),

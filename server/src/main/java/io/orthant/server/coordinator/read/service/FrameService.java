@@ -64,9 +64,9 @@ public final class FrameService {
             return;
         }
         if (!frame.isBulk()) {
-environment.workers().getScheduler().recordCount();
-}
-List<Attestation> attestations = new ArrayList<>(frame.targets().size());
+            environment.workers().getScheduler().recordCount();
+        }
+        List<Attestation> attestations = new ArrayList<>(frame.targets().size());
         List<Route> routes = new ArrayList<>(0);
         List<Assignment> evaluators = new ArrayList<>();
         for (Request.Target target : frame.targets()) {
