@@ -3,6 +3,7 @@
 import random
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from expression_bursts import BurstClient
@@ -121,8 +122,8 @@ class Workload:
             thread.join()
 
     def read_final_state(self) -> None:
-        for url in self.session.urls:
-            read_everything(self.session, url)
+        with ThreadPoolExecutor(READER_COUNT) as executor:
+            list(executor.map(partial(read_everything, self.session), self.session.urls))
         read_suppressed_users(self.session, self.session.urls[0])
         for client in self.retention_clients:
             client.wait_for_expiry()
