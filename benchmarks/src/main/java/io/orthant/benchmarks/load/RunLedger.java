@@ -34,7 +34,8 @@ final class RunLedger {
                 Long.parseLong(fields[1]),
                 Integer.parseInt(fields[2]),
                 Double.parseDouble(fields[3]),
-                IdKind.valueOf(fields[4]));
+                // An earlier version loaded only dense IDs, and recorded no kind.
+ fields.length > 4 ? IdKind.valueOf(fields[4]) : IdKind.DENSE);
     }
 
     void recordDataset(Dataset dataset) {
