@@ -35,7 +35,7 @@ final class RunLedger {
                 Integer.parseInt(fields[2]),
                 Double.parseDouble(fields[3]),
                 // An earlier version loaded only dense IDs, and recorded no kind.
- fields.length > 4 ? IdKind.valueOf(fields[4]) : IdKind.DENSE);
+                fields.length > 4 ? IdKind.valueOf(fields[4]) : IdKind.DENSE);
     }
 
     void recordDataset(Dataset dataset) {

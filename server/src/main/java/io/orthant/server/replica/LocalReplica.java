@@ -42,7 +42,8 @@ public interface LocalReplica {
 
     /**
      * Passes the applied version to {@code callback} once it includes {@code minimumIndex} and all that this replica
-     * may have acknowledged or, unless it leads, knows to be committed; usually before this method returns. Passes null if that takes over a second or the replica closes.
+     * may have acknowledged or, unless it leads, knows to be committed; usually before this method returns. Passes null if that takes over a second,
+     * if the replica closes, or at once if it is a follower with a long backlog.
      */
     void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback);
 

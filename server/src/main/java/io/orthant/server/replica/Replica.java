@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Connects one Raft replica to its state machine, the shared log and the network. */
 final class Replica implements LocalReplica {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A follower with more entries to apply is catching up, and another replica answers a read sooner. */
+    private static final int MAX_AWAITED_ENTRY_COUNT = 32;
+
     static final int TICKS_PER_SECOND = 20;
 
     /** What a replica needs from its node. */
@@ -238,6 +242,10 @@ final class Replica implements LocalReplica {
     @Override
     public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
         raft.recordRead();
+        if (!isLeader() && raft.getCommitIndex() - getAppliedIndex() > MAX_AWAITED_ENTRY_COUNT) {
+            callback.accept(null);
+            return;
+        }
         // A leader acknowledges only what it has applied, so its reads need not wait for a bulk entry in progress.
         boolean isCurrent = hasAppliedOwnTerm()
                 && getCommittedGeneration() == getDescriptor().getGeneration();

@@ -36,6 +36,26 @@ class ReplicaHostTest extends ReplicaHostFixture {
     }
 
     @Test
+    void restartedFollowerDeclinesReadsAtOnceUntilItHasCaughtUp() {
+        addUsers(0, 200);
+        stopNode("n3");
+        startNode("n3");
+        ReplicaHost host = hosts.get("n3");
+        List<Boolean> hasView = new ArrayList<>();
+        Runnable read = () -> host.findReplica(0).awaitView(0, view -> hasView.add(view != null));
+        host.addChangeListener(_ -> {
+            if (host.isStarted() && hasView.isEmpty()) {
+                read.run();
+            }
+        });
+        host.awaitCatchUp(read);
+
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(hasView).containsExactly(false, true);
+    }
+
+    @Test
     void bothHalvesOfASplitRememberTheProducer() {
         Write add = createWrite(IdInterval.ALL, 5, UpdateBatch.Kind.ADD, CHUNK_SIZE);
         assertThat(propose(0, add)).isEqualTo(Outcome.DONE);

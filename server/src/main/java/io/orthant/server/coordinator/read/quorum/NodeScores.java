@@ -31,6 +31,9 @@ final class NodeScores {
     /** A range moves only for this gain, since a follower starts later and may fail rule F. */
     private static final double MIN_GAIN_NANOS = (double) MILLISECONDS.toNanos(6);
 
+    /** A node that is starting or catching up costs one round a retry per this time. */
+    private static final long DECLINE_NANOS = MILLISECONDS.toNanos(500);
+
     /** Several rounds' worth. */
     private static final double LONG_BACKLOG_NANOS = (double) MILLISECONDS.toNanos(30);
 
@@ -53,6 +56,7 @@ final class NodeScores {
         final Samples samples = new Samples();
         final SequencedSet<Work> openWork = new LinkedHashSet<>();
         long openUnitCount;
+        long declineEndNanos = loop.getNanoTime();
 
         double getNanosPerUnit() {
             double averageNanos = (allSamples.nanos + 1) / (allSamples.unitCount + 1);
@@ -156,10 +160,20 @@ final class NodeScores {
                 > Math.max(LONG_BACKLOG_NANOS, getNode(lateNodeId).getBacklogNanos() / 2);
     }
 
+    /** Avoids a node that has answered without the requested evaluations or attestations. It would otherwise look idle. */
+    void recordDecline(String nodeId) {
+        getNode(nodeId).declineEndNanos = loop.getNanoTime() + DECLINE_NANOS;
+    }
+
+    boolean hasDeclined(String nodeId) {
+        return getNode(nodeId).declineEndNanos - loop.getNanoTime() > 0;
+    }
+
     private Forecast createForecast(String nodeId, int jobCount) {
         Node node = getNode(nodeId);
         Forecast forecast = new Forecast();
         forecast.finishNanos = node.getBacklogNanos() + (double) penaltyNanos.applyAsLong(nodeId);
+        forecast.finishNanos += hasDeclined(nodeId) ? (double) DECLINE_NANOS : 0;
         forecast.rangeNanos = node.getNanosPerUnit() * (jobCount + UNITS_PER_PASS);
         return forecast;
     }

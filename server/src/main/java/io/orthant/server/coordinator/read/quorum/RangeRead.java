@@ -188,7 +188,7 @@ final class RangeRead {
 
     private int getAttesterRank(String nodeId, Set<String> contactedNodeIds) {
         return switch (reader.detector.getHealth(nodeId)) {
-            case HEALTHY -> contactedNodeIds.contains(nodeId) ? 0 : 1;
+            case HEALTHY -> reader.scores.hasDeclined(nodeId) ? 2 : contactedNodeIds.contains(nodeId) ? 0 : 1;
             case SUSPECTED -> 2;
             case STOPPED -> STOPPED_RANK;
         };

@@ -244,6 +244,11 @@ final class Round {
                         .sum());
             }
             evidence.addReply(nodeId, result.attestations());
+            if (result.attestations().isEmpty()
+                    || (result.evaluations().size() < draft.evaluationCount
+                            && draft.targets.stream().noneMatch(Request.Target::isPresumedLeader))) {
+                reader.scores.recordDecline(nodeId);
+            }
 
             for (Route route : result.routes()) {
                 reader.view.learnRoute(route.descriptor(), route.leaderNodeId());

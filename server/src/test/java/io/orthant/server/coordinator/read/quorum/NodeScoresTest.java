@@ -62,6 +62,15 @@ class NodeScoresTest {
     }
 
     @Test
+    void nodeThatDeclinedGetsNoRangesForHalfASecond() {
+        runRounds(30, 1);
+        scores.recordDecline("n2");
+        assertThat(countRanges(128)).containsExactly(6, 0, 6);
+        simulation.runFor(Duration.ofMillis(500));
+        assertThat(countRanges(128)).containsExactly(4, 4, 4);
+    }
+
+    @Test
     void penalizedNodesStillRelieveAMuchSlowerOne() {
         runRounds(30, 1);
         penaltiesByNodeId.putAll(Map.of("n2", 20_000_000L, "n3", 20_000_000L));
