@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 /** The roofline of a count: it finds the resident tags and reads each of their cache lines once, but computes nothing. */
 record OperandLoader(OrthantEngine orthant, Prefetcher prefetcher) implements Engine {
     OperandLoader(OrthantEngine orthant) {
-        this(orthant, new Prefetcher());
+        this(orthant, new Prefetcher(1024));
     }
 
     @Override

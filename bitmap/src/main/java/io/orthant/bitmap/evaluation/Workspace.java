@@ -29,10 +29,13 @@ final class Workspace {
 
     private static final long BLOCK_STRIDE = Bitsets.MAX_SPAN_TILES * Bitsets.BYTES + Scratch.PADDING_BYTES;
 
+    /** Enough to amortize the latency of the first load, and few enough for the L1 cache. */
+    private static final int PREFETCHED_LINES = 384;
+
     final Scratch scratch = new Scratch();
     final BitsetUnion bitsetUnion = new BitsetUnion();
     final FusedPass fusedPass = new FusedPass();
-    final Prefetcher prefetcher = new Prefetcher();
+    final Prefetcher prefetcher = new Prefetcher(PREFETCHED_LINES);
     final StreamScan.Buffers scanBuffers = new StreamScan.Buffers();
     final long[] sampleIds = new long[SampleFilter.BATCH_IDS];
     final char[] sampleOffsets = new char[SampleFilter.BATCH_IDS];

@@ -10,25 +10,29 @@ import jdk.incubator.vector.LongVector;
  * only in a loop that does nothing else. For one thread at a time.
  */
 public final class Prefetcher {
-    /** Enough to amortize the latency of the first load, and few enough for the L1 cache. */
-    private static final int BATCH_LINES = 384;
-
     private static final long[] LINE_OFFSETS =
             LongVector.zero(SPECIES).addIndex(ALIGNMENT).toArray();
 
-    private final long[] lines = new long[2 * BATCH_LINES + SPECIES.length()];
+    private final int batchLineCount;
+    private final long[] lines;
     private int lineCount;
     private boolean hasOverflowed;
 
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private int sink;
 
+    /** @param batchLineCount the cache lines at which it {@link #isFull}; at twice as many, it loads them by itself */
+    public Prefetcher(int batchLineCount) {
+        this.batchLineCount = batchLineCount;
+        lines = new long[2 * batchLineCount + SPECIES.length()];
+    }
+
     /** The extent must stay readable until {@link #loadExtents} or {@link #reset}. */
     public void addExtent(long address, long byteCount) {
         long line = address & -ALIGNMENT;
         long remainingCount = byteCount == 0 ? 0 : (address + byteCount - line + ALIGNMENT - 1) / ALIGNMENT;
         for (; remainingCount > 0; remainingCount -= SPECIES.length()) {
-            if (lineCount > 2 * BATCH_LINES) {
+            if (lineCount > 2 * batchLineCount) {
                 loadExtents();
                 hasOverflowed = true;
             }
@@ -40,7 +44,7 @@ public final class Prefetcher {
 
     /** Returns whether adding more extents before {@link #loadExtents} would gain nothing. */
     public boolean isFull() {
-        return hasOverflowed || lineCount >= BATCH_LINES;
+        return hasOverflowed || lineCount >= batchLineCount;
     }
 
     public void loadExtents() {

@@ -30,16 +30,18 @@ final class BatchWriter {
         UpdateBatch batch = content.toRows(idBatch);
         TagKey[] keys = new TagKey[PREFETCH_COUNT];
         TagKey.BatchResolver resolver = new TagKey.BatchResolver(batch.getBytes(), keys.length);
+        EditPrefetcher prefetcher = new EditPrefetcher(keys.length);
         UpdateBatch.Cursor ahead = batch.openCursor();
         UpdateBatch.Cursor update = batch.openCursor();
         Supplier<IdSet.Cursor> rows = update::getIds;
         for (int count = keys.length; count == keys.length; ) {
             for (count = 0; count < keys.length && ahead.next(); count++) {
                 resolver.addName(ahead.getTagOffset(), ahead.getTagLength());
+                if (RangeStore.MODE > 0) prefetcher.addUpdate(ahead);
             }
             resolver.takeKeys(keys);
-            prefetchSink += content.directory.prefetchEntries(keys, count);
-            prefetchSink += content.directory.prefetchBlockHeaders(keys, count);
+            if (RangeStore.MODE > 0) prefetcher.loadUpdates(content.directory, keys);
+            else prefetchSink += content.directory.prefetchEntries(keys, count) + content.directory.prefetchBlockHeaders(keys, count);
             for (int index = 0; index < count && update.next(); index++) {
                 applyUpdate(keys[index], update.getKind(), rows);
             }
