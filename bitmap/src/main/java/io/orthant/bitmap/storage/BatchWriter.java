@@ -16,9 +16,6 @@ final class BatchWriter {
     private final TagWriter writer;
     private final NewUsers newUsers;
 
-    @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
-    private int prefetchSink;
-
     BatchWriter(RangeContent content, List<TagSet> stagedTargets) {
         this.content = content;
         this.stagedTargets = stagedTargets;
@@ -37,11 +34,10 @@ final class BatchWriter {
         for (int count = keys.length; count == keys.length; ) {
             for (count = 0; count < keys.length && ahead.next(); count++) {
                 resolver.addName(ahead.getTagOffset(), ahead.getTagLength());
-                if (RangeStore.MODE > 0) prefetcher.addUpdate(ahead);
+                prefetcher.addUpdate(ahead);
             }
             resolver.takeKeys(keys);
-            if (RangeStore.MODE > 0) prefetcher.loadUpdates(content.directory, keys);
-            else prefetchSink += content.directory.prefetchEntries(keys, count) + content.directory.prefetchBlockHeaders(keys, count);
+            prefetcher.loadUpdates(content.directory, keys);
             for (int index = 0; index < count && update.next(); index++) {
                 applyUpdate(keys[index], update.getKind(), rows);
             }

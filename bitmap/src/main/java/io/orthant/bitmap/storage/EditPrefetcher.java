@@ -6,11 +6,6 @@ import io.orthant.bitmap.kernel.Prefetcher;
 
 /** Loads the memory that a group of small updates will edit, with overlapping cache misses. */
 final class EditPrefetcher {
-    /** An edit searches a list or runs, and moves the later elements, so it reads most of a block of this size. */
-    private static final int MAX_WHOLE_BLOCK_BYTES = 1024;
-
-    private static final int TYPICAL_LINES_PER_UPDATE = 2;
-
     /** The first row of each update, complemented unless it is added. */
     private final int[] edits;
 
@@ -22,7 +17,7 @@ final class EditPrefetcher {
 
     EditPrefetcher(int capacity) {
         edits = new int[capacity];
-        prefetcher = new Prefetcher(capacity * TYPICAL_LINES_PER_UPDATE);
+        prefetcher = new Prefetcher(capacity);
     }
 
     void addUpdate(UpdateBatch.Cursor update) {
@@ -41,17 +36,6 @@ final class EditPrefetcher {
             }
         }
         prefetcher.loadExtents();
-        for (int index = 0; index < updateCount && RangeStore.MODE > 1; index++) {
-            long entry = directory.findEntry(keys[index]);
-            if (entry != 0 && editsBlock(entry, edits[index])) {
-                long handle = Entries.getHandle(entry);
-                long byteCount = Blocks.getByteCount(handle);
-                if (byteCount <= MAX_WHOLE_BLOCK_BYTES) {
-                    prefetcher.addExtent(Blocks.getAddress(handle), byteCount);
-                }
-            }
-        }
-        prefetcher.loadExtents();
         updateCount = 0;
     }
 
@@ -63,7 +47,7 @@ final class EditPrefetcher {
         };
     }
 
-    /** Requests what can be located without reading the block. */
+    /** Requests the block's header, and the edited word of a bitset. The values of lists gained too little (journal/flat-scans.md). */
     private void requestBlock(long entry, int edit) {
         if (!editsBlock(entry, edit)) {
             return;

@@ -33,7 +33,6 @@ public final class RangeStore implements AutoCloseable {
     private RangeVersion version;
     private @Nullable Checkpoint runningCheckpoint;
     private boolean isClosed;
-    public static int MODE = 2;
 
     private RangeStore(RangeContent content) {
         this.content = content;

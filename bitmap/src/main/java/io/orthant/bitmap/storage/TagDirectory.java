@@ -85,15 +85,6 @@ final class TagDirectory {
         return sum;
     }
 
-    /** Like {@link #prefetchEntries}, for the headers of the entries' blocks. */
-    int prefetchBlockHeaders(TagKey[] keys, int count) {
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += Blocks.getCount(getHandle(keys[index]));
-        }
-        return sum;
-    }
-
     /**
      * Moves the evacuated pages and blocks from the page {@code fromPage} on, until about {@code maxBytes} are copied. Returns the
      * page to continue with, or 0 at the end.
