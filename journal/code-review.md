@@ -182,7 +182,7 @@ The review read `PinTable` and `Round`, and missed that the pins of hedged evalu
 | Leaders of a hot tail, from 4 to 3 | Four ranges on three groups can have only three leaders, but nothing checked the load any more | Each group has its own leader, and no node has more than its share of replicas, rounded up |
 | Imbalance of a first load, from 1.15 to 1.4 | The measure changed from led to stored bytes, and one node in two groups hid all others | `LeadershipPolicyTest` holds the leaders of 198 and 200 nodes, and the stored bytes of 198, to 1.15. The mean is that of the leaders, since two thirds of the nodes lead nothing |
 | Four tests of leader balance removed | Two tested what groups abandon on purpose or had a replacement. The other two covered rules that still exist: overlapping groups get different leaders, and a node leads only once it accepts leadership and is in sync | Both rules are in `LeadershipPolicyTest`. Leaderships no longer move gradually, or return to a restarted node |
-| `NodeScoresTest`, from 30 to 60 rounds | A regression: a slow node was avoided after 0.6 s instead of 0.3 s | Open |
+| `NodeScoresTest`, from 30 to 60 rounds | A regression: a slow node was avoided after 0.6 s instead of 0.3 s | 30 rounds again, with a window of 150 ms instead of 300 |
 
 ### Left
 

@@ -23,7 +23,7 @@ final class NodeScores {
     private static final int UNITS_PER_PASS = 2;
 
     /** Shorter than a garbage collection. A node that gets no work returns to the average speed within about a second. */
-    private static final double WINDOW_NANOS = (double) MILLISECONDS.toNanos(300);
+    private static final double WINDOW_NANOS = (double) MILLISECONDS.toNanos(150);
 
     /** Each node also counts with this much work at the average speed, so that one short evaluation decides nothing. */
     private static final double PRIOR_NANOS = (double) MILLISECONDS.toNanos(2);

@@ -45,7 +45,7 @@ class NodeScoresTest {
     @Test
     void largeBatchAvoidsASlowNodeBeforeItHasABacklogAndReturnsWhenItRecovers() {
         runRounds(300, 1);
-        runRounds(60, 5);
+        runRounds(30, 5);
         assertThat(countRanges(128).getFirst()).isEqualTo(1);
         runRounds(100, 1);
         assertThat(countRanges(128)).containsExactly(4, 4, 4);
@@ -75,7 +75,7 @@ class NodeScoresTest {
         runRounds(30, 1);
         penaltiesByNodeId.putAll(Map.of("n2", 20_000_000L, "n3", 20_000_000L));
         assertThat(countRanges(10)).containsExactly(12, 0, 0);
-        runRounds(60, 10);
+        runRounds(30, 10);
         assertThat(countRanges(10).getFirst()).isLessThan(6);
     }
 
