@@ -26,7 +26,6 @@ import io.orthant.server.runtime.WorkerPools;
 import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.transport.NettyTransport;
 import io.orthant.server.transport.TransportOptions;
-import io.orthant.server.wal.LogReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -36,6 +35,7 @@ import java.util.Deque;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,7 +56,7 @@ public final class Node implements AutoCloseable {
     private static final int HEAP_BYTES_PER_QUEUED_BYTE = 4;
 
     /** A range without a majority must not keep the node from serving the others. */
-    private static final long CATCH_UP_TIMEOUT_SECONDS = 10;
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
 
     /** A transfer takes one or two ticks. It never ends if the other voters are down or stop too. */
     private static final long TRANSFER_TIMEOUT_MILLIS = 500;
@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
     /**
      * Starts a node and returns once it listens. From then on, an uncaught error on any thread halts the process.
      *
-     * @param warmUpTimeout the longest time for which the process runs its code on temporary data first
+     * @param warmUpTimeout the longest time for which the process runs its code on temporary data before it serves
      * @throws IllegalArgumentException if {@code options} are invalid or unsafe
      * @throws IOException if the data directory is in use or an address cannot be resolved or bound
      */
@@ -193,24 +193,17 @@ public final class Node implements AutoCloseable {
                 core.getWrites(),
                 options.backupDirectory());
         Importer importer = new Importer(environment, core.getWrites(), core.getTagOperations(), core.getAdmin());
-        // A member loads its replicas during the warm-up, and reports to the controller, which would otherwise declare
-        // it dead.
-        // A new node joins afterwards, since it would be given replicas at once.
-        boolean hasLog = !LogReader.listFiles(disk).isEmpty();
-        if (!hasLog) {
-            warmUp.join();
-        }
         transport.listen(addresses.nodeBind());
+        // During the warm-up the node loads its replicas, answers probes, and reports to the controller, which would
+        // otherwise
+        // declare it dead.
+        Executor afterWarmUp = task -> {
+            var _ = warmUp.thenRun(() -> loop.execute(task));
+        };
         loop.execute(() -> {
-            core.start(task -> {
-                var _ = warmUp.thenRun(() -> loop.execute(task));
-            });
+            core.start(afterWarmUp, warmUpTimeout.isPositive() ? CATCH_UP_TIMEOUT : Duration.ZERO);
             backups.start();
         });
-        warmUp.join();
-        if (hasLog && warmUpTimeout.isPositive()) {
-            awaitCatchUp(loop, core);
-        }
         HttpServer httpServer = addResource(HttpServer.start(
                 new HttpOptions(
                         addresses.httpBind(),
@@ -238,17 +231,6 @@ public final class Node implements AutoCloseable {
                 options.nodeId(),
                 addresses.httpUrl(),
                 addresses.nodeAddress());
-    }
-
-    /** Otherwise the first counts would wait for elections and for the log since the last checkpoint. */
-    private static void awaitCatchUp(NettyEventLoop loop, NodeCore core) {
-        CompletableFuture<Boolean> hasCaughtUp = new CompletableFuture<>();
-        loop.execute(() -> core.awaitCatchUp(() -> hasCaughtUp.complete(true)));
-        if (!hasCaughtUp
-                .completeOnTimeout(false, CATCH_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join()) {
-            LOG.info("Some replicas have not caught up with a leader within {} s", CATCH_UP_TIMEOUT_SECONDS);
-        }
     }
 
     /** Otherwise the writes to this node's ranges would wait for an election. */

@@ -17,6 +17,7 @@ import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.transport.Transport;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -66,24 +67,19 @@ public final class NodeCore {
 
     /** Only the event loop may call it. */
     public void start() {
-        start(Runnable::run);
+        start(Runnable::run, Duration.ZERO);
     }
 
-    /** @param replicaActivator as in {@link ReplicaHost#start(Executor)} */
-    void start(Executor replicaActivator) {
+    /** The parameters are those of {@link ReplicaHost#start(Executor, Duration)}. */
+    void start(Executor replicaActivator, Duration catchUpTimeout) {
         // The replicas need the cluster ID and the addresses that placement has stored.
         placement.start();
         tokens.start();
-        replicas.start(replicaActivator);
+        replicas.start(replicaActivator, catchUpTimeout);
         queries.start();
         writes.start();
         tagOperations.start();
         retention.start();
-    }
-
-    /** As {@link ReplicaHost#awaitCatchUp}. Only the event loop may call it. */
-    void awaitCatchUp(Runnable callback) {
-        replicas.awaitCatchUp(callback);
     }
 
     /** Prepares a stop, and runs {@code callback} once other nodes lead. Only the event loop may call it. */

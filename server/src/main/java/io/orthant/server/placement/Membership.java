@@ -165,7 +165,10 @@ final class Membership {
     }
 
     private void requestJoin(String address) {
-        transport.sendToAddress(address, new JoinRequest(directory.getSelf(), address));
+        // A new node would be given replicas during its warm-up.
+        if (hasJoined() || replicas.isStarted()) {
+            transport.sendToAddress(address, new JoinRequest(directory.getSelf(), address));
+        }
     }
 
     private void handleInvitation(Invitation invitation) {
@@ -256,6 +259,11 @@ final class Membership {
             } else {
                 adoptClusterId(environment.random().nextLong(1, Long.MAX_VALUE), createRanges);
             }
+        } else if (!replicas.isStarted() && environment.loop().getNanoTime() - check.deadlineNanos >= 0) {
+            endSeedCheck(
+                    check,
+                    new OrthantException(
+                            ErrorCode.TIMEOUT, "no cluster was founded, because this node is still warming up"));
         } else if (!check.silentSeeds.isEmpty() && environment.loop().getNanoTime() - check.deadlineNanos >= 0) {
             endSeedCheck(
                     check,

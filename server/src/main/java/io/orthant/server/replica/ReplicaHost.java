@@ -23,6 +23,7 @@ import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private @Nullable RecoveryController recovery;
     private @Nullable ReplicaMetrics metrics;
     private boolean isStarted;
+    private boolean hasCaughtUp;
     private long tickCount;
     private boolean isStopping;
 
@@ -97,11 +99,16 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
     public void start() {
-        start(Runnable::run);
+        start(Runnable::run, Duration.ZERO);
     }
 
-    /** The loaded replicas contact no peer until {@code activator} runs its task, which it must do on the loop. */
-    public void start(Executor activator) {
+    /**
+     * @param activator the loaded replicas contact no peer until it runs its task, which it must do on the loop
+     * @param catchUpTimeout limits the time from then until {@link #hasCaughtUp}
+     */
+    public void start(Executor activator, Duration catchUpTimeout) {
+        startTasks.addFirst(() -> pollCatchUp(
+                new ArrayList<>(replicas.keySet()), environment.loop().getNanoTime() + catchUpTimeout.toNanos()));
         transport.register(RaftFrame.class, (nodeId, frame) -> {
             if (channel != null) {
                 channel.handleFrame(nodeId, frame);
@@ -403,16 +410,12 @@ public final class ReplicaHost implements ReplicaRegistry {
         startTasks.forEach(Runnable::run);
     }
 
-    /** Runs {@code callback} once each replica has had a leader and nothing committed left to apply. That may never happen. */
-    public void awaitCatchUp(Runnable callback) {
-        if (isStarted) {
-            pollCatchUp(new ArrayList<>(replicas.keySet()), callback);
-        } else {
-            startTasks.add(() -> awaitCatchUp(callback));
-        }
+    @Override
+    public boolean hasCaughtUp() {
+        return hasCaughtUp;
     }
 
-    private void pollCatchUp(List<Long> laggingRangeIds, Runnable callback) {
+    private void pollCatchUp(List<Long> laggingRangeIds, long deadlineNanos) {
         laggingRangeIds.removeIf(rangeId -> {
             Replica replica = replicas.get(rangeId);
             return replica == null
@@ -420,10 +423,10 @@ public final class ReplicaHost implements ReplicaRegistry {
                             && replica.getView().appliedIndex()
                                     >= replica.getRaft().getAttestedIndex());
         });
-        if (laggingRangeIds.isEmpty()) {
-            callback.run();
+        if (laggingRangeIds.isEmpty() || environment.loop().getNanoTime() - deadlineNanos >= 0) {
+            hasCaughtUp = true;
         } else {
-            environment.loop().schedule(Replica.TICK_NANOS, () -> pollCatchUp(laggingRangeIds, callback));
+            environment.loop().schedule(Replica.TICK_NANOS, () -> pollCatchUp(laggingRangeIds, deadlineNanos));
         }
     }
 

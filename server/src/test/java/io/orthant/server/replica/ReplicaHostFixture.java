@@ -68,7 +68,7 @@ abstract class ReplicaHostFixture {
         host.setClusterNodeIds(() -> clusterNodeIds);
         hosts.put(nodeId, host);
         processes.put(nodeId, process);
-        host.start();
+        host.start(Runnable::run, Duration.ofSeconds(10));
     }
 
     void stopNode(String nodeId) {

@@ -48,11 +48,21 @@ class ReplicaHostTest extends ReplicaHostFixture {
                 read.run();
             }
         });
-        host.awaitCatchUp(read);
 
-        simulation.runFor(Duration.ofSeconds(5));
+        simulation.waitUntil(host::hasCaughtUp, TIMEOUT);
+        read.run();
 
         assertThat(hasView).containsExactly(false, true);
+    }
+
+    @Test
+    void catchUpTimesOutWithoutAMajority() {
+        List.copyOf(hosts.keySet()).forEach(this::stopNode);
+        startNode("n1");
+        simulation.runFor(Duration.ofSeconds(8));
+        assertThat(hosts.get("n1").hasCaughtUp()).isFalse();
+        simulation.runFor(Duration.ofSeconds(8));
+        assertThat(hosts.get("n1").hasCaughtUp()).isTrue();
     }
 
     @Test

@@ -26,14 +26,16 @@ class WarmStartTest {
             cluster.getClient().update(List.of(Update.add("t1", 1, 2, 3)));
 
             cluster.killNode("n1");
+            Path logFile = cluster.getLauncher().getLogFile("n1");
+            Files.delete(logFile);
             cluster.startNode("n1");
             cluster.awaitReadiness();
 
             assertThat(cluster.getClient().count("ANY(t*)")).isEqualTo(3);
-            String log = Files.readString(cluster.getLauncher().getLogFile("n1"));
-            assertThat(log.substring(log.lastIndexOf("Warming up")))
+            assertThat(Files.readString(logFile))
+                    .containsSubsequence("listens for clients", " operations")
                     .containsSubsequence("Loaded 2 replicas", " operations", "Running the placement controller")
-                    .doesNotContain("warm-up-0", "warm-up failed", "not caught up");
+                    .doesNotContain("warm-up-0", "warm-up failed");
             assertThat(cluster.getDataDirectory("n1").resolve(".warm-up")).doesNotExist();
         }
     }

@@ -388,7 +388,7 @@ public final class QueryCoordinator {
         if (!services.view().isReady()) {
             result.completeExceptionally(new OrthantException(
                     ErrorCode.RANGE_UNAVAILABLE,
-                    "this node is not ready: it has not joined a cluster or has no routes yet",
+                    "this node is not ready: it has not joined a cluster or is still starting",
                     ReadContext.toFailedRanges(List.of(context.options().interval()))));
             loop.execute(endListener);
             return;

@@ -35,7 +35,7 @@ public final class MonitoringEndpoints {
         if (!view.isReady()) {
             throw new OrthantException(
                     ErrorCode.RANGE_UNAVAILABLE,
-                    "this node has not joined a cluster yet",
+                    "this node is still starting, or has not joined a cluster yet",
                     List.of(new FailedRange(0, null, null)));
         }
         return CompletableFuture.completedFuture(null);
