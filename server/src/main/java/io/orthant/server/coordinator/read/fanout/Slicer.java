@@ -72,6 +72,10 @@ final class Slicer {
         if (role == DelegateRole.ROOT) {
             return List.of(new Slice(Scope.of(interval), roles.rootNodeIds()));
         }
+        if (role == DelegateRole.AGGREGATOR && roles.cells().getCells().size() == 1) {
+            // The root would only pass its batches on.
+            return List.of();
+        }
         Map<Integer, List<IdInterval>> piecesByCellIndex = new TreeMap<>();
         for (Route route : routes) {
             List<String> voterNodeIds = route.descriptor().configuration().getVoters().stream()

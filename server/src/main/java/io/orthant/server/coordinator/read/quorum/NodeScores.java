@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.raft.Member;
 import io.orthant.server.placement.Route;
 import io.orthant.server.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +38,8 @@ final class NodeScores {
 
     /** Several rounds' worth. */
     private static final double LONG_BACKLOG_NANOS = (double) MILLISECONDS.toNanos(30);
+
+    private static final Comparator<Member> BY_NODE_ID = Comparator.comparing(Member::nodeId);
 
     /** Exponentially weighted sums of evaluation times and of their units. */
     private final class Samples {
@@ -99,6 +103,7 @@ final class NodeScores {
     private static final class Forecast {
         double finishNanos;
         double rangeNanos;
+        int offerCount;
     }
 
     private final EventLoop loop;
@@ -120,7 +125,10 @@ final class NodeScores {
         return work;
     }
 
-    /** Replaces elements of {@code evaluatorNodeIds} by voters that would finish the route with that index sooner. Nulls stay. */
+    /**
+     * Replaces elements of {@code evaluatorNodeIds} by voters that would finish the route with that index sooner. Nulls stay.
+     * Rounds share passes only where they choose the same node, so each range is first offered to one fixed voter.
+     */
     void spreadRanges(List<Route> routes, @Nullable String[] evaluatorNodeIds, int jobCount) {
         Map<String, Forecast> forecasts = new HashMap<>();
         Function<String, Forecast> forecastFactory = nodeId -> createForecast(nodeId, jobCount);
@@ -130,24 +138,34 @@ final class NodeScores {
                 forecast.finishNanos += forecast.rangeNanos;
             }
         }
-        for (int index = 0; index < evaluatorNodeIds.length; index++) {
-            Forecast source = forecasts.get(evaluatorNodeIds[index]);
-            if (source == null || source.finishNanos <= MIN_GAIN_NANOS) {
-                continue;
-            }
-            Forecast best = source;
-            double limitNanos = source.finishNanos - MIN_GAIN_NANOS;
-            for (Member voter : routes.get(index).descriptor().configuration().getVoters()) {
-                Forecast target = forecasts.computeIfAbsent(voter.nodeId(), forecastFactory);
-                if (target.finishNanos + target.rangeNanos < limitNanos) {
-                    best = target;
-                    limitNanos = target.finishNanos + target.rangeNanos;
-                    evaluatorNodeIds[index] = voter.nodeId();
+        for (boolean offersAllVoters : new boolean[] {false, true}) {
+            for (int index = 0; index < evaluatorNodeIds.length; index++) {
+                Forecast source = forecasts.get(evaluatorNodeIds[index]);
+                if (source == null || source.finishNanos <= MIN_GAIN_NANOS) {
+                    continue;
                 }
+                List<Member> voters = routes.get(index).descriptor().configuration().getVoters();
+                Forecast best = source;
+                double limitNanos = source.finishNanos - MIN_GAIN_NANOS;
+                for (Member voter : offersAllVoters ? voters : List.of(selectVoter(voters, source.offerCount++))) {
+                    Forecast target = forecasts.computeIfAbsent(voter.nodeId(), forecastFactory);
+                    if (target.finishNanos + target.rangeNanos < limitNanos) {
+                        best = target;
+                        limitNanos = target.finishNanos + target.rangeNanos;
+                        evaluatorNodeIds[index] = voter.nodeId();
+                    }
+                }
+                source.finishNanos -= source.rangeNanos;
+                best.finishNanos += best.rangeNanos;
             }
-            source.finishNanos -= source.rangeNanos;
-            best.finishNanos += best.rangeNanos;
         }
+    }
+
+    /** Rotates in the order of node IDs, because the ranges of one group list their voters in different orders. */
+    private static Member selectVoter(List<Member> voters, int turn) {
+        Member[] sorted = voters.toArray(Member[]::new);
+        Arrays.sort(sorted, BY_NODE_ID);
+        return sorted[turn % sorted.length];
     }
 
     boolean hasLongBacklog(String nodeId) {

@@ -26,6 +26,7 @@ public final class QuorumReader {
     final Ticker ticker;
     final FailureDetector detector;
     final HedgePolicy hedgePolicy;
+    final Counter roundCounter;
     final Counter retryCounter;
     final Counter followerCounter;
     final NodeScores scores;
@@ -35,6 +36,9 @@ public final class QuorumReader {
      * with the highest commit index satisfies rule F, and finding it again would cost every query a round trip.
      */
     final Map<Long, String> fallbackEvaluators = new HashMap<>();
+
+    /** The jobs of the unfinished rounds. */
+    int openJobCount;
 
     private final String ownNodeId;
     private final BooleanSupplier isDirect;
@@ -51,6 +55,7 @@ public final class QuorumReader {
         followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
+        roundCounter = environment.metrics().counter("orthant.read.rounds");
         retryCounter = environment.metrics().counter("orthant.read.range.retries");
     }
 
@@ -76,7 +81,7 @@ public final class QuorumReader {
         return seesBacklogs() && scores.hasComparableBacklog(nodeId, lateNodeId);
     }
 
-    /** Starts a round for {@code batch}, and returns the number of messages that this took. */
+    /** Starts a round for {@code batch}, and returns its cost to the event loop, in messages. */
     public int startBatch(Batch batch) {
         return startBatch(batch, () -> {});
     }

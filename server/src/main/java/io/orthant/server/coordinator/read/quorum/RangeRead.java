@@ -84,6 +84,16 @@ final class RangeRead {
         }
     }
 
+    /** Returns whether the round still relies on every request of the first pass. */
+    boolean isOnSchedule() {
+        for (Attempt attempt : attempts) {
+            if (!attempt.isAwaited()) {
+                return false;
+            }
+        }
+        return passCount == 1 && !evaluatorAttempts.isEmpty();
+    }
+
     boolean isAwaitingResponse() {
         return hasAwaited(attempts);
     }

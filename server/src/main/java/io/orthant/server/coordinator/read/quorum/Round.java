@@ -44,6 +44,15 @@ final class Round {
     /** The size of a bulk job or of a whole burst is unknown. As this many counts, it spreads over all voters. */
     private static final int LARGE_JOB_COUNT = 1_000;
 
+    /**
+     * A round spreads its ranges as if its choice also served this multiple of the jobs in flight. Balancing each batch by itself
+     * moves most ranges in every round, so that rounds share few passes. See journal/compact-profile.md.
+     */
+    private static final int OPEN_JOB_WEIGHT = 6;
+
+    /** Planning and checking this many ranges costs the event loop as much as a message and its reply. */
+    private static final int RANGES_PER_MESSAGE = 16;
+
     private static final Logger LOG = LoggerFactory.getLogger(Round.class);
 
     private static final class FrameDraft {
@@ -89,8 +98,10 @@ final class Round {
         attempts = reader.hedgePolicy.createAttempts(batch);
     }
 
-    /** Returns the number of frames sent. */
+    /** Returns the round's cost to the event loop, in messages. */
     int start() {
+        reader.openJobCount += batch.getJobs().size();
+        reader.roundCounter.increment();
         if (tiling.isComplete()) {
             finish(JobResult.Status.COMPLETE, List.of());
         } else {
@@ -101,7 +112,7 @@ final class Round {
             }
             reader.ticker.addPoller(this::poll);
         }
-        return attempts.getCount();
+        return Math.max(attempts.getCount(), readsByRangeId.size() / RANGES_PER_MESSAGE);
     }
 
     private boolean poll() {
@@ -135,6 +146,9 @@ final class Round {
                 RangeRead read =
                         readsByRangeId.computeIfAbsent(route.getRangeId(), _ -> new RangeRead(reader, evidence, route));
                 read.setRoute(route);
+                if (read.isOnSchedule()) {
+                    continue;
+                }
                 IdInterval piece = route.getInterval().intersect(gap);
                 isStalled = isStalled || read.isStalled();
                 if (read.hasLostMajority()) {
@@ -178,10 +192,12 @@ final class Round {
         }
         if (lastPassNanos < 0) {
             boolean isLarge = batch.getMode() == Query.Mode.BULK || batch.isInBurst();
+            int ownJobCount = batch.getJobs().size();
+            int jobCount = ownJobCount + OPEN_JOB_WEIGHT * (reader.openJobCount - ownJobCount);
             reader.scores.spreadRanges(
                     routes,
                     evaluators,
-                    isLarge ? LARGE_JOB_COUNT : batch.getJobs().size());
+                    Math.max(isLarge ? LARGE_JOB_COUNT : 0, jobCount));
         }
         return evaluators;
     }
@@ -335,6 +351,7 @@ final class Round {
 
     private void finish(JobResult.Status status, List<IdInterval> unavailable) {
         isFinished = true;
+        reader.openJobCount -= batch.getJobs().size();
         works.forEach(NodeScores.Work::close);
         long elapsedNanos = reader.loop.getNanoTime() - startNanos;
         if (elapsedNanos > SLOW_ROUND_NANOS) {

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.micrometer.core.instrument.Counter;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers;
@@ -12,12 +13,16 @@ final class WorkerLoad {
 
     private final EventLoop loop;
     private final Workers workers;
+    private final Counter passCounter;
+    private final Counter planCounter;
 
     private volatile long nanosPerPlan = 1;
 
     WorkerLoad(Environment environment) {
         loop = environment.loop();
         workers = environment.workers();
+        passCounter = environment.metrics().counter("orthant.read.passes");
+        planCounter = environment.metrics().counter("orthant.read.pass.counts");
     }
 
     long getNanoTime() {
@@ -34,6 +39,8 @@ final class WorkerLoad {
 
     /** Any thread may call it; a race loses a sample. */
     void recordPass(long nanos, int planCount) {
+        passCounter.increment();
+        planCounter.increment(planCount);
         long previousNanos = nanosPerPlan;
         nanosPerPlan =
                 Math.max(1, (previousNanos * PLAN_SAMPLE_COUNT + nanos) / (PLAN_SAMPLE_COUNT + Math.max(1, planCount)));
