@@ -18,9 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed entries to a {@link RangeState} and publishes its versions. Small entries apply on the event loop,
- * which saves two thread hand-offs per write; for others the state is lent to a worker. The loop edits in place, between
- * counts. A worker copies what it edits, so counts go on with the version before.
+ * Applies committed entries to a {@link RangeState} and publishes its versions. Small entries apply in place, between
+ * counts, within one task of the event loop; for others the state is lent to a worker. A worker copies what it edits, so counts go on with the version before.
  */
 final class Applier {
     /** About 3,000 scattered pairs, or under a millisecond on the loop. */
@@ -159,9 +158,7 @@ final class Applier {
                 isLent = false;
                 completion.run();
                 releaseOnWorker(published);
-                while (!isLent && !exclusiveTasks.isEmpty()) {
-                    exclusiveTasks.remove().run();
-                }
+                runExclusiveTasks();
                 listener.onIdle();
             });
         });
@@ -174,7 +171,8 @@ final class Applier {
         publishView();
     }
 
-    void applyThrough(RaftLog log, long commitIndex) {
+    /** The caller must run the jobs of {@code runner} in the same task. */
+    void applyThrough(RaftLog log, long commitIndex, UpdateRunner runner) {
         ReadView view = getView();
         boolean isLarge =
                 log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > SMALL_ENTRY_BYTES;
@@ -185,24 +183,34 @@ final class Applier {
             return;
         }
         List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);
+        long entryBytes = log.getBytesBetween(view.appliedIndex(), view.appliedIndex() + entries.size());
         if (isLarge) {
-            long entryBytes = log.getBytesBetween(view.appliedIndex(), view.appliedIndex() + entries.size());
             applyOnWorker(entries, budget.estimateGrowth(entryBytes));
             return;
         }
         List<@Nullable Command> commands = decodeCommands(entries);
-        if (commands.stream().noneMatch(RangeState::isExpensive)) {
-            if (mustWaitForLeases()) {
-                return;
+        if (commands.stream().anyMatch(RangeState::isExpensive)) {
+            if (!mustWaitForMemory() && budget.admitsEntries(true, retry)) {
+                applyOnWorker(entries, budget.getMaxEstimate());
             }
-            List<RangeState.Result> results = applyEntries(entries, commands, chargedBytes + budget.getMaxEstimate());
-            publishView();
-            reportResults(results);
-            if (getView().appliedIndex() < commitIndex) {
-                retry.run();
+            return;
+        }
+        long maxDeltaBytes = chargedBytes + budget.getMaxEstimate();
+        List<RangeState.Result> results = new ArrayList<>(entries.size());
+        Runnable edit = () -> {
+            if (isLeaseWaitOver || !views.isLeased(leaseListener)) {
+                results.addAll(applyEntries(entries, commands, maxDeltaBytes));
+                views.publishView(state.createView());
             }
-        } else if (!mustWaitForMemory() && budget.admitsEntries(true, retry)) {
-            applyOnWorker(entries, budget.getMaxEstimate());
+        };
+        updateCharge(budget.estimateGrowth(entryBytes));
+        isLent = true;
+        // Other commands, such as a split, affect the node, which must learn of them before it handles another replica.
+        if (commands.stream().allMatch(RangeState::isUpdate)) {
+            runner.addJob(entryBytes, edit, () -> finishInPlaceEdit(results, commitIndex));
+        } else {
+            edit.run();
+            finishInPlaceEdit(results, commitIndex);
         }
     }
 
@@ -234,17 +242,35 @@ final class Applier {
         return true;
     }
 
-    private boolean mustWaitForLeases() {
-        if (isLeaseWaitOver || !views.isLeased(leaseListener)) {
-            return false;
+    /** {@code results} is empty if a count held the version. */
+    private void finishInPlaceEdit(List<RangeState.Result> results, long commitIndex) {
+        isLent = false;
+        if (results.isEmpty()) {
+            updateCharge(0);
+            startLeaseWait();
+        } else {
+            recordPublication();
+            reportResults(results);
+            if (getView().appliedIndex() < commitIndex) {
+                retry.run();
+            }
         }
+        runExclusiveTasks();
+    }
+
+    private void startLeaseWait() {
         if (leaseTimer == null) {
             leaseTimer = environment.loop().schedule(MAX_LEASE_WAIT_NANOS, () -> {
                 isLeaseWaitOver = true;
                 retry.run();
             });
         }
-        return true;
+    }
+
+    private void runExclusiveTasks() {
+        while (!isLent && !exclusiveTasks.isEmpty()) {
+            exclusiveTasks.remove().run();
+        }
     }
 
     /** Runs on a worker, and returns what the loop must do afterwards. */
@@ -310,6 +336,10 @@ final class Applier {
 
     private void publishView() {
         views.publishView(state.createView());
+        recordPublication();
+    }
+
+    private void recordPublication() {
         if (leaseTimer != null) {
             leaseTimer.cancel();
             leaseTimer = null;

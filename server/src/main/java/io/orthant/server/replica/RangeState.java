@@ -90,6 +90,11 @@ final class RangeState {
                 : UpdateBatch.wrap(batch).getPairCount() > RangeStore.MAX_NON_BLOCKING_PAIR_COUNT;
     }
 
+    static boolean isUpdate(@Nullable Command command) {
+        return command instanceof Command.ApplyWrite applyWrite
+                && applyWrite.write().operation() instanceof Operation.Update;
+    }
+
     RangeStore getStore() {
         return store;
     }

@@ -356,7 +356,7 @@ final class Replica implements LocalReplica {
         }
     }
 
-    /** Sends and persists what the inputs have made due. {@link #flush} must follow. */
+    /** Sends and persists what the inputs have made due. {@link #startFlush} must follow. */
     void flushRaft() {
         if (!isClosed && persistence.isDurable()) {
             raft.flush();
@@ -364,8 +364,8 @@ final class Replica implements LocalReplica {
         }
     }
 
-    /** Sends, persists, applies and reports all that the inputs since the last call have made due. */
-    void flush() {
+    /** Sends, persists and applies all that the inputs since the last call have made due. {@link #finishFlush} must follow. */
+    void startFlush(UpdateRunner runner) {
         isFlushScheduled = false;
         if (isClosed) {
             return;
@@ -375,7 +375,15 @@ final class Replica implements LocalReplica {
         if (current != null) {
             current.proposer().recordCommit(raft.getCommitIndex());
         }
-        applier.applyThrough(raft.getLog(), raft.getCommitIndex());
+        applier.applyThrough(raft.getLog(), raft.getCommitIndex(), runner);
+    }
+
+    /** Acts on the applied entries, after the jobs that {@link #startFlush} added have run. */
+    void finishFlush() {
+        if (isClosed) {
+            return;
+        }
+        Leadership current = updateLeadership();
         announceChange();
         if (current != null && !isClosed) {
             current.proposer().acknowledgeProposals();

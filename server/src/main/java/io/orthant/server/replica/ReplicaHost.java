@@ -57,6 +57,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final Checkpointer checkpointer;
     private final Evictor evictor;
     private final Defragmenter defragmenter;
+    private final UpdateRunner updateRunner;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
@@ -86,6 +87,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         checkpointer = new Checkpointer(this, environment, memory);
         evictor = new Evictor(environment, checkpointer::requestCheckpoint);
         defragmenter = new Defragmenter(environment);
+        updateRunner = new UpdateRunner(environment.workers());
         snapshotSender = new SnapshotSender(environment, transport, segmentFiles, checkpointer);
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
@@ -468,7 +470,9 @@ public final class ReplicaHost implements ReplicaRegistry {
         getChannel().flush();
         // Applying takes milliseconds, so it queues behind the tasks that send the frames and start the fsync.
         environment.loop().execute(() -> {
-            flushed.forEach(Replica::flush);
+            flushed.forEach(replica -> replica.startFlush(updateRunner));
+            updateRunner.runJobs();
+            flushed.forEach(Replica::finishFlush);
             getChannel().flush();
         });
     }

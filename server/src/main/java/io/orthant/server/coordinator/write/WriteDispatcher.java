@@ -399,7 +399,7 @@ final class WriteDispatcher {
                 retryPart(part, Cause.TIMEOUT);
             }
         } else if (ageNanos > LATE_REPLY_NANOS) {
-            Route route = view.getRoutes(part.interval).getFirst();
+            Route route = Objects.requireNonNull(view.findRoute(part.interval.firstId()));
             LeaderLocator.Search search = locator.verifyLeader(route);
             boolean isSuperseded = search == null
                     ? !attempt.nodeId().equals(route.leaderNodeId())
