@@ -52,6 +52,17 @@ class NodeScoresTest {
     }
 
     @Test
+    void rangesKeepTheirEvaluatorsWhileSmallBacklogsComeAndGo() {
+        runRounds(30, 1);
+        List<String> expected = chooseEvaluators(1_000);
+        for (String nodeId : NODE_IDS) {
+            NodeScores.Work work = scores.startWork(nodeId, 4, 8);
+            assertThat(chooseEvaluators(1_000)).isEqualTo(expected);
+            work.close();
+        }
+    }
+
+    @Test
     void rangesLeaveAStalledNodeUntilItResponds() {
         runRounds(30, 1);
         NodeScores.Work work = scores.startWork("n1", 12, 1);
@@ -104,10 +115,15 @@ class NodeScoresTest {
 
     /** Returns the number of ranges of each node in a round of {@code jobCount} counts. */
     private List<Integer> countRanges(int jobCount) {
+        List<String> evaluators = chooseEvaluators(jobCount);
+        return NODE_IDS.stream()
+                .map(nodeId -> Collections.frequency(evaluators, nodeId))
+                .toList();
+    }
+
+    private List<String> chooseEvaluators(int jobCount) {
         String[] evaluators = ROUTES.stream().map(Route::leaderNodeId).toArray(String[]::new);
         scores.spreadRanges(ROUTES, evaluators, jobCount);
-        return NODE_IDS.stream()
-                .map(nodeId -> Collections.frequency(List.of(evaluators), nodeId))
-                .toList();
+        return List.of(evaluators);
     }
 }
