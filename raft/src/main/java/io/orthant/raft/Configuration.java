@@ -16,7 +16,9 @@ public record Configuration(long generation, List<Member> members, int nextRepli
     }
 
     public List<Member> getVoters() {
-        return getVoterCount() == members.size() ? members : members.stream().filter(Member::isVoter).toList();
+        return getVoterCount() == members.size()
+                ? members
+                : members.stream().filter(Member::isVoter).toList();
     }
 
     public int getVoterCount() {

@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * the end, so its other tasks never see a range that is being edited in place. See journal/compact-profile.md.
  */
 final class UpdateRunner {
-    /** About half a millisecond of work, which repays waking a thread. */
-    private static final int MIN_BYTES_PER_THREAD = 16 << 10;
+    /** About 2 ms of work, so only a backlog takes the risk that the loop waits for a preempted worker. */
+    private static final int MIN_BYTES_PER_THREAD = 48 << 10;
 
     private record Job(Runnable edit, Runnable completion) {}
 
@@ -46,7 +46,9 @@ final class UpdateRunner {
         CompletableFuture<Boolean> end = new CompletableFuture<>();
         Runnable editor = () -> {
             try {
-                for (int index = nextIndex.getAndIncrement(); index < jobs.size(); index = nextIndex.getAndIncrement()) {
+                for (int index = nextIndex.getAndIncrement();
+                        index < jobs.size();
+                        index = nextIndex.getAndIncrement()) {
                     jobs.get(index).edit().run();
                     if (unfinishedCount.decrementAndGet() == 0) {
                         end.complete(true);

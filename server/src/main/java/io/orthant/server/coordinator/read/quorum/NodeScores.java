@@ -144,7 +144,8 @@ final class NodeScores {
                 if (source == null || source.finishNanos <= MIN_GAIN_NANOS) {
                     continue;
                 }
-                List<Member> voters = routes.get(index).descriptor().configuration().getVoters();
+                List<Member> voters =
+                        routes.get(index).descriptor().configuration().getVoters();
                 Forecast best = source;
                 double limitNanos = source.finishNanos - MIN_GAIN_NANOS;
                 for (Member voter : offersAllVoters ? voters : List.of(selectVoter(voters, source.offerCount++))) {

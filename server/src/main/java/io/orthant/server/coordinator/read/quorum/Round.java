@@ -194,10 +194,7 @@ final class Round {
             boolean isLarge = batch.getMode() == Query.Mode.BULK || batch.isInBurst();
             int ownJobCount = batch.getJobs().size();
             int jobCount = ownJobCount + OPEN_JOB_WEIGHT * (reader.openJobCount - ownJobCount);
-            reader.scores.spreadRanges(
-                    routes,
-                    evaluators,
-                    Math.max(isLarge ? LARGE_JOB_COUNT : 0, jobCount));
+            reader.scores.spreadRanges(routes, evaluators, Math.max(isLarge ? LARGE_JOB_COUNT : 0, jobCount));
         }
         return evaluators;
     }
