@@ -26,8 +26,6 @@ final class StreamScan implements Scan {
 
     private final Window window;
     private final int spanTiles;
-    private final int firstUseStart;
-    private final int firstUseEnd;
     private final int unionCount;
     private final boolean isLastExcluded;
 
@@ -73,13 +71,10 @@ final class StreamScan implements Scan {
             }
         }
         long ends = 1L << (window.getTileCount() - 1);
-        firstUseStart = window.workspace.readAhead.count;
         for (long bitset : bitsets) {
-            window.workspace.readAhead.addBitset(bitset);
             ends |= 1L << ((bitset >>> ADDRESS_BITS) - 1);
         }
         lastTiles = ends;
-        firstUseEnd = window.workspace.readAhead.count;
         // With nothing to stream, the blocks of a single tile stay in the L1 cache.
         this.spanTiles = bitsets.length > 0 ? spanTiles : 1;
         unitedUnions = chooseUnitedUnions();
@@ -104,12 +99,6 @@ final class StreamScan implements Scan {
     public void requestOperands() {
         Prefetcher prefetcher = window.workspace.prefetcher;
         int toTile = findSpanEnd();
-        for (int index = firstUseStart; index < firstUseEnd && ReadAhead.MODE >= 2; index++) {
-            long bitset = window.workspace.readAhead.bitsets[index];
-            for (int page = 2 * nextTile; page < 2 * Math.min(toTile, bitset >>> ADDRESS_BITS); page++) {
-                prefetcher.addExtent((bitset << 8 >>> 8) + page * 4096L, ReadAhead.MODE);
-            }
-        }
         for (int list = 0; list < listValues.length; list++) {
             long start = getListStart(list, nextTile);
             prefetcher.addExtent(
@@ -125,9 +114,6 @@ final class StreamScan implements Scan {
         int fromTile = nextTile;
         nextTile = findSpanEnd();
         int scatteredUnions = 0;
-        if (bitsets.length > 0) {
-            window.workspace.readAhead.skipTo(fromTile, firstUseEnd, spanTiles);
-        }
         for (int union = 0; union < unionCount; union++) {
             if (seekElements(union, fromTile) > 0) {
                 scatteredUnions |= 1 << union;
@@ -194,11 +180,7 @@ final class StreamScan implements Scan {
             for (int list = getBound(union, LISTS); list < getBound(union + 1, LISTS); list++) {
                 int start = getListStart(list, tile);
                 int count = getListStart(list, tile + 1) - start;
-                if (ReadAhead.MODE == 1) {
-                    window.workspace.readAhead.scatter(bitset, listValues[list] + (long) start * Character.BYTES, count);
-                } else {
-                    ValueLists.scatter(bitset, listValues[list] + (long) start * Character.BYTES, count);
-                }
+                ValueLists.scatter(bitset, listValues[list] + (long) start * Character.BYTES, count);
                 cost += count * Costs.VALUE;
             }
         }

@@ -37,7 +37,6 @@ final class Workspace {
     final FusedPass fusedPass = new FusedPass();
     final Prefetcher prefetcher = new Prefetcher(PREFETCHED_LINES);
     final StreamScan.Buffers scanBuffers = new StreamScan.Buffers();
-    final ReadAhead readAhead = new ReadAhead();
     final long[] sampleIds = new long[SampleFilter.BATCH_IDS];
     final char[] sampleOffsets = new char[SampleFilter.BATCH_IDS];
     final Operand[] mergedLists = new Operand[Clause.MAX_TAGS];
@@ -107,7 +106,6 @@ final class Workspace {
     private void closeOperands(int keptCount) {
         // Closing a tag may free memory that was requested.
         prefetcher.reset();
-        readAhead.reset();
         while (operandCount > keptCount) {
             operands.get(--operandCount).close();
         }

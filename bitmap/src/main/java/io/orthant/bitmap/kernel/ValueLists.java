@@ -19,23 +19,6 @@ public final class ValueLists {
 
     private ValueLists() {}
 
-    public static final int STEP = Integer.getInteger("step", 8);
-
-    public static int scatterAndRead(long bitset, long values, int stepCount, long ahead) {
-        int sum = 0;
-        long lastStep = values + (stepCount - 1L) * STEP * Character.BYTES;
-        for (long step = values; ; step = Math.min(step + STEP * Character.BYTES, lastStep)) {
-            sum += Memory.getByte(ahead);
-            ahead += 64;
-            for (int index = 0; index < STEP; index++) {
-                Bitsets.setBit(bitset, getValue(step, index));
-            }
-            if (step >= lastStep) {
-                return sum;
-            }
-        }
-    }
-
     public static char getValue(long values, int index) {
         return Memory.getChar(values, index);
     }
