@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 /** Times the questions of analysts that the reference mix lacks. The tags of ranks 101 to 130 stand for 30 daily tags. */
 record AnalystQueries(PrintWriter output, List<RangeVersion> versions, int roundCount) {
     private static final String DAYS = String.join(", ", listTags(101, 130));
+    private static final String SPARSE_DAYS = String.join(", ", listTags(2_001, 2_030));
     private static final String DEMOGRAPHICS = " AND t1 AND (t21 OR t22) AND NOT t51";
 
     void printTable() {
@@ -25,6 +26,8 @@ record AnalystQueries(PrintWriter output, List<RangeVersion> versions, int round
         printCount("The same with TO", "ANY(t101 TO t130)" + DEMOGRAPHICS);
         printCount("10% of that with SAMPLE", "ANY(t101 TO t130) AND SAMPLE(0, 10, salt)" + DEMOGRAPHICS);
         printCount("At least 3 of 30 days, with demographics", "AT_LEAST(3, " + DAYS + ")" + DEMOGRAPHICS);
+        printCount("Any of 30 sparse days, with demographics", "ANY(" + SPARSE_DAYS + ")" + DEMOGRAPHICS);
+        printCount("At least 3 of those", "AT_LEAST(3, " + SPARSE_DAYS + ")" + DEMOGRAPHICS);
         printCount("Any of 1,000 listed tags", "ANY(" + String.join(", ", listTags(1_001, 2_000)) + ")");
         printCount("At least 50 of all tags", "AT_LEAST(50, t*)");
         List<Plan> plans = listTags(1, 16).stream().map(AnalystQueries::compile).toList();
