@@ -18,7 +18,7 @@ final class SharedPasses implements Step.Operation {
     private static final long MAX_OPENING_COST = 2 * Costs.SLICE;
 
     /** With more plans, the bitsets of a full span would evict each other from the CPU caches. */
-    private static final int MAX_PLANS_WITH_FULL_SPANS = 64;
+    private static final int MAX_PLANS_WITH_FULL_SPANS = 32;
 
     /** The plans whose directory entries are loaded together. */
     private static final int PREFETCHED_PLANS = 16;
