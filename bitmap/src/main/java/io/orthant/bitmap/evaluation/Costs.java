@@ -23,7 +23,7 @@ final class Costs {
     static final long RESULT_TILE = 3_000;
 
     /** Hashing the IDs of one tile. */
-    static final long SAMPLE_TILE = 30_000;
+    static final long SAMPLE_TILE = 24_000;
 
     /** Finding one member of a tile, and hashing its ID. */
     static final long SAMPLE_ROW = 8;

@@ -46,42 +46,46 @@ record SampleStep(SampleFilter filter, boolean isExcluded, int register) impleme
     }
 
     private void filterAllRows(Window window, long bitset, int firstRow) {
-        long[] ids = window.workspace.sampleIds;
-        for (int offset = 0; offset < Bitsets.BITS; offset += ids.length) {
-            window.version.getDictionary().readIds(firstRow + offset, ids.length, ids);
-            filter.hashIds(ids, ids.length);
-            for (int index = 0; index < ids.length; index += Long.SIZE) {
+        int[] lowHalves = window.workspace.sampleLowHalves;
+        int[] highHalves = window.workspace.sampleHighHalves;
+        for (int offset = 0; offset < Bitsets.BITS; offset += lowHalves.length) {
+            window.version.getDictionary().readIds(firstRow + offset, lowHalves, highHalves);
+            filter.hashIds(lowHalves, highHalves, lowHalves.length);
+            for (int index = 0; index < lowHalves.length; index += Long.SIZE) {
                 long address = bitset + (offset + index) / Byte.SIZE;
-                Memory.putLong(address, Memory.getLong(address) & ~findRemovedBits(ids, index));
+                Memory.putLong(address, Memory.getLong(address) & ~findRemovedBits(lowHalves, index));
             }
         }
     }
 
     private void filterMembers(Window window, long bitset, int firstRow) {
-        long[] ids = window.workspace.sampleIds;
+        int[] lowHalves = window.workspace.sampleLowHalves;
+        int[] highHalves = window.workspace.sampleHighHalves;
         char[] offsets = window.workspace.sampleOffsets;
         RowDictionary dictionary = window.version.getDictionary();
         for (int offset = 0; offset < Bitsets.BITS; ) {
             int count = 0;
-            for (; offset < Bitsets.BITS && count <= ids.length - Long.SIZE; offset += Long.SIZE) {
+            for (; offset < Bitsets.BITS && count <= lowHalves.length - Long.SIZE; offset += Long.SIZE) {
                 for (long word = Memory.getLong(bitset + offset / Byte.SIZE); word != 0; word &= word - 1) {
                     offsets[count++] = (char) (offset + Long.numberOfTrailingZeros(word));
                 }
             }
             for (int index = 0; index < count; index++) {
-                ids[index] = dictionary.getId(firstRow + offsets[index]);
+                long id = dictionary.getId(firstRow + offsets[index]);
+                lowHalves[index] = (int) id;
+                highHalves[index] = (int) (id >>> Integer.SIZE);
             }
-            filter.hashIds(ids, count);
+            filter.hashIds(lowHalves, highHalves, count);
             for (int index = 0; index < count; index += Long.SIZE) {
                 long validBits = -1L >>> Math.max(0, index + Long.SIZE - count);
-                for (long word = findRemovedBits(ids, index) & validBits; word != 0; word &= word - 1) {
+                for (long word = findRemovedBits(lowHalves, index) & validBits; word != 0; word &= word - 1) {
                     Bitsets.clearBit(bitset, offsets[index + Long.numberOfTrailingZeros(word)]);
                 }
             }
         }
     }
 
-    private long findRemovedBits(long[] hashes, int fromIndex) {
+    private long findRemovedBits(int[] hashes, int fromIndex) {
         long selectedBits = filter.selectHashes(hashes, fromIndex);
         return isExcluded ? selectedBits : ~selectedBits;
     }

@@ -37,7 +37,8 @@ final class Workspace {
     final FusedPass fusedPass = new FusedPass();
     final Prefetcher prefetcher = new Prefetcher(PREFETCHED_LINES);
     final StreamScan.Buffers scanBuffers = new StreamScan.Buffers();
-    final long[] sampleIds = new long[SampleFilter.BATCH_IDS];
+    final int[] sampleLowHalves = new int[SampleFilter.BATCH_IDS];
+    final int[] sampleHighHalves = new int[SampleFilter.BATCH_IDS];
     final char[] sampleOffsets = new char[SampleFilter.BATCH_IDS];
     final Operand[] mergedLists = new Operand[Clause.MAX_TAGS];
 
