@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.X;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
@@ -35,7 +36,7 @@ final class Batcher {
         final Scope scope;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
         final Pacer pacer = new Pacer(loop, pacing, this::flush);
-        int inFlightCount;
+        int inFlightCount; int flying; long lastStart, firstQueued; ArrayDeque<Long> starts = new ArrayDeque<>(); EventLoop.Timer timer;
         /** Includes the batches that have released their slots. */
         int unfinishedCount;
 
@@ -48,7 +49,21 @@ final class Batcher {
         /** Returns the number of messages that delay the next flush. */
         int flush() {
             boolean isHeld = isInBurst() && queries.size() < MAX_BATCH_SIZE;
-            if (!hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
+            int k = waitStage != Stage.ENTRY_BATCH && X.K.get() > 0 ? maxInFlightCount : X.K.get();
+            long now = loop.getNanoTime();
+            if (k < 0) {
+                if (!starts.isEmpty() && (queries.size() < MAX_BATCH_SIZE || flying >= maxInFlightCount * MAX_BATCH_SIZE)) {
+                    if (flying >= maxInFlightCount * MAX_BATCH_SIZE) return 0;
+                    if (X.H.get() > 0 && now - starts.getFirst() > X.H.get() * 1_000_000L && firstQueued - starts.getFirst() > X.H.get() * 1_000_000L && queries.size() < flying) return 0;
+                    long due = lastStart + (lastStart - starts.getFirst()) / -k;
+                    if (due - now > 0) {
+                        if (timer != null) timer.cancel();
+                        timer = loop.schedule(due - now, pacer::requestFlush);
+                        return 0;
+                    }
+                }
+            } else
+            if (k > 0 ? flying > 0 && Math.min(queries.size(), MAX_BATCH_SIZE) * k <= flying : !hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
                 return 0;
             }
             hasExtraSlot = false;
@@ -72,12 +87,12 @@ final class Batcher {
                 }
                 return 0;
             }
-            inFlightCount++;
+            inFlightCount++; flying += taken.size(); lastStart = now; starts.add(now);
             unfinishedCount++;
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
             }
-            Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), Batcher.this::isInBurst);
+            Batch batch = new Batch(taken, () -> { starts.remove(now); releaseSlot(taken.size()); }, () -> X.K.get() == 0 && X.B.get() != 2 || X.B.get() == 1 ? isInBurst() : false);
             batch.setCompletionListener(() -> unfinishedCount--);
             int messageCount = batchStarter.applyAsInt(batch);
             return messageCount > maxUnpacedMessageCount
@@ -89,7 +104,7 @@ final class Batcher {
             if (burstGate != null) {
                 burstGate.recordEnd(queryCount);
             }
-            inFlightCount--;
+            inFlightCount--; flying -= queryCount;
             if (inFlightCount == 0 || !queries.isEmpty()) {
                 pacer.requestFlush();
             }
@@ -129,6 +144,7 @@ final class Batcher {
     /** The caller bounds the number of unfinished queries. */
     void submitQuery(Query query) {
         ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
+        if (queue.queries.isEmpty()) queue.firstQueued = loop.getNanoTime();
         queue.queries.add(query);
         if (burstGate != null) {
             burstGate.recordArrival();
