@@ -90,9 +90,11 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
 
     @Option(
             names = "--overload-rate",
-            description =
-                    "Counts per second of the overloading client (default: ${DEFAULT-VALUE}, about twice saturation).")
-    double overloadRate = 4_400;
+            split = ",",
+            paramLabel = "RATE",
+            description = "Counts per second of the overloading client, in each overload scenario in turn "
+                    + "(default: ${DEFAULT-VALUE}, about twice saturation).")
+    List<Double> overloadRates = List.of(4_400.0);
 
     @Option(names = "--server-lib", paramLabel = "DIR", defaultValue = "${env:ORTHANT_SERVER_LIB}", hidden = true)
     @Nullable
@@ -169,7 +171,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         if (tagOperations != null) {
             tagOperations.startClients();
         }
-        ScenarioPlayer player = new ScenarioPlayer(cluster, dataset, competitor, overloadRate);
+        ScenarioPlayer player = new ScenarioPlayer(cluster, dataset, competitor, overloadRates);
         ScenarioSummary summary = new ScenarioSummary();
         TextReport report = new TextReport(output);
         Path resultFile = workDirectory.resolve("result.json");

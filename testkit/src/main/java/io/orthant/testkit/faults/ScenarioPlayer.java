@@ -44,12 +44,13 @@ final class ScenarioPlayer {
     private final OrthantClient client;
     private final Dataset dataset;
     private final CompetingWork competitor;
-    private final double overloadRate;
+    private final List<Double> overloadRates;
     private final List<BenchmarkResult.Event> events = new ArrayList<>();
+    private int overloadCount;
 
-    ScenarioPlayer(TestCluster cluster, Dataset dataset, CompetingWork competitor, double overloadRate) {
+    ScenarioPlayer(TestCluster cluster, Dataset dataset, CompetingWork competitor, List<Double> overloadRates) {
         this.competitor = competitor;
-        this.overloadRate = overloadRate;
+        this.overloadRates = overloadRates;
         this.cluster = cluster;
         this.dataset = dataset;
         client = cluster.getClient();
@@ -95,7 +96,7 @@ final class ScenarioPlayer {
                 recordEvent(
                         name,
                         () -> competitor.sendOverload(
-                                new QueryGenerator(~dataset.seed(), dataset.tagCount()), overloadRate));
+                                new QueryGenerator(~dataset.seed(), dataset.tagCount()), overloadRates.get(overloadCount++ % overloadRates.size())));
             case STALLED_UPLOADS -> recordEvent(name, competitor::stallUploads);
             case PAUSE, ENDPOINT_PAUSE ->
                 holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(faultyNode), () -> cluster.resumeNode(faultyNode));
