@@ -63,6 +63,13 @@ final class Batcher {
                     }
                 }
             } else
+            if (k > 0 && X.H.get() > 0 && !queries.isEmpty() && queries.size() * k <= flying && flying < k * MAX_BATCH_SIZE && firstQueued - starts.getFirst() < X.H.get() * 1_000_000L) {
+                if (now - firstQueued < 4_000_000) {
+                    if (timer != null) timer.cancel();
+                    timer = loop.schedule(firstQueued + 4_000_000 - now, pacer::requestFlush);
+                    return 0;
+                }
+            } else
             if (k > 0 ? flying > 0 && Math.min(queries.size(), MAX_BATCH_SIZE) * k <= flying : !hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
                 return 0;
             }
