@@ -36,7 +36,7 @@ final class Batcher {
         final Scope scope;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
         final Pacer pacer = new Pacer(loop, pacing, this::flush);
-        int inFlightCount; int flying; long lastStart, firstQueued; ArrayDeque<Long> starts = new ArrayDeque<>(); EventLoop.Timer timer;
+        int inFlightCount; int flying; long anchor, lastStart, firstQueued; ArrayDeque<Long> starts = new ArrayDeque<>(); EventLoop.Timer timer;
         /** Includes the batches that have released their slots. */
         int unfinishedCount;
 
@@ -63,7 +63,7 @@ final class Batcher {
                     }
                 }
             } else
-            if (k > 0 && X.H.get() > 0 && !queries.isEmpty() && queries.size() * k <= flying && flying < k * MAX_BATCH_SIZE && firstQueued - starts.getFirst() < X.H.get() * 1_000_000L) {
+            if (k > 0 && X.H.get() > 0 && !queries.isEmpty() && queries.size() * k <= flying && flying < k * MAX_BATCH_SIZE && firstQueued - anchor < X.H.get() * 1_000_000L) {
                 if (now - firstQueued < 4_000_000) {
                     if (timer != null) timer.cancel();
                     timer = loop.schedule(firstQueued + 4_000_000 - now, pacer::requestFlush);
@@ -94,7 +94,7 @@ final class Batcher {
                 }
                 return 0;
             }
-            inFlightCount++; flying += taken.size(); lastStart = now; starts.add(now);
+            inFlightCount++; if (flying < 10) anchor = now; flying += taken.size(); lastStart = now; starts.add(now);
             unfinishedCount++;
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
