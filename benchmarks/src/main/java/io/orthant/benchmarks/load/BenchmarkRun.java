@@ -106,8 +106,6 @@ public final class BenchmarkRun {
             ledger.recordReservedCount(requestCount);
         }
         NodeMonitor monitor = new NodeMonitor(client, group, group.isFirst() ? client.getNodes() : List.of());
-        if (Integer.getInteger("x.period") != null) java.util.concurrent.locks.LockSupport.parkNanos(1);
- if (Integer.getInteger("x.period") != null) group.sleepUntil(group.getNanos() + (2000 - (System.currentTimeMillis() + 1500) % 2000) * 1_000_000);
         long startNanos = Collections.max(group.gatherValues(group.getNanos(), Long.class))
                 + Schedule.toNanos(START_DELAY_SECONDS + settings.warmUpSeconds());
         double startEpochSeconds = System.currentTimeMillis() / 1e3 + (startNanos - group.getNanos()) / 1e9;

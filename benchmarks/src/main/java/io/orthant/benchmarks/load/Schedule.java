@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 
 /** Send times, in nanoseconds from the end of the warm-up. Every client machine computes the same ones. */
 final class Schedule {
-    private static final double BURST_PERIOD_SECONDS = Integer.getInteger("x.period", 10);
+    private static final double BURST_PERIOD_SECONDS = 10;
 
     private Schedule() {}
 

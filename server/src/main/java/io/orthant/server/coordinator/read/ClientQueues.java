@@ -26,7 +26,7 @@ final class ClientQueues {
     private static final long TARGET_NANOS = MILLISECONDS.toNanos(150);
 
     /** The mean latency to which one client can raise that of the others. */
-    private static final long CONTENDED_TARGET_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.ct", 100));
+    private static final long CONTENDED_TARGET_NANOS = MILLISECONDS.toNanos(100);
 
     /** Queries end in batches, so a shorter average would be too high just when the next ones start. */
     private static final long AVERAGE_NANOS = MILLISECONDS.toNanos(1_000);

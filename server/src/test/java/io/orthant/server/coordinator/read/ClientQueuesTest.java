@@ -30,6 +30,8 @@ class ClientQueuesTest {
     private final ArrayDeque<Runnable> serverQueue = new ArrayDeque<>();
     private final int[] refusedCounts = new int[2];
     private int serviceMillis = 3;
+    private int secondGapMillis = 3_000;
+    private long maxSecondLatencyNanos;
     private int completedCount;
     private long maxLatencyNanos;
 
@@ -54,6 +56,16 @@ class ClientQueuesTest {
         assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(2_500));
         serviceMillis = 3;
         assertBurstIsServed();
+    }
+
+    @Test
+    void clientAtTwoThirdsOfSaturationDoesNotQueueBesideAnOverload() {
+        serviceMillis = 2;
+        secondGapMillis = 3;
+        runLoad(10_000, 1);
+        assertThat(refusedCounts[0]).isPositive();
+        assertThat(refusedCounts[1]).isZero();
+        assertThat(maxSecondLatencyNanos).isLessThan(MILLISECONDS.toNanos(300));
     }
 
     @ParameterizedTest
@@ -94,14 +106,14 @@ class ClientQueuesTest {
         assertThat(refusedCounts).containsOnly(0);
     }
 
-    /** Client 0 sends a query every {@code arrivalGapMillis}, and client 1 every 3 s. */
+    /** Client 0 sends a query every {@code arrivalGapMillis}, and client 1 every {@link #secondGapMillis}. */
     private void runLoad(int durationMillis, int arrivalGapMillis) {
         for (int millis = 0; millis < durationMillis; millis++) {
             simulation.runFor(Duration.ofMillis(1));
             if (millis % arrivalGapMillis == 0) {
                 submitQuery(0, IdInterval.ALL);
             }
-            if (millis % 3_000 == 0) {
+            if (millis % secondGapMillis == 0) {
                 submitQuery(1, IdInterval.ALL);
             }
             if (millis % serviceMillis == 0 && !serverQueue.isEmpty()) {
@@ -120,6 +132,9 @@ class ClientQueuesTest {
                         serverQueue.add(() -> {
                             completedCount++;
                             maxLatencyNanos = Math.max(maxLatencyNanos, loop.getNanoTime() - startNanos);
+if (clientId == 1) {
+maxSecondLatencyNanos = Math.max(maxSecondLatencyNanos, loop.getNanoTime() - startNanos);
+}
                             endListener.run();
                         });
                     }

@@ -1,12 +1,13 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
-import io.orthant.server.runtime.X;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
@@ -15,32 +16,51 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Groups the queries of each scope into batches. An idle node starts a query at once; queries wait only while the node
- * is busy with earlier batches, so batches grow with the load. Only the event loop may call it.
+ * Groups the queries of each scope into batches. Without a backlog, a query starts at once. With one, a batch must exceed a
+ * fixed fraction of the queries in flight, so batches grow with the load, and later queries stay out of the passes of a
+ * burst. See journal/bursts.md. Only the event loop may call it.
  */
 final class Batcher {
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
 
+    /** From this many on, a full batch or a burst's is no exception to the fraction. */
+    private static final int MAX_IN_FLIGHT_QUERY_COUNT = 8 * MAX_BATCH_SIZE;
+
     /**
-     * Above this many unfinished batches the pause grows in proportion. Hedged batches hold no slot, so late nodes would
+     * Above this many unfinished batches the pause grows in proportion. Hedged batches do not count as in flight, so late nodes would
      * otherwise get the usual rate of frames and the hedges too. See journal/scale-runs.md.
      */
     private static final int USUAL_UNFINISHED_COUNT = 6;
+
+    /** This many queries in flight are a backlog. */
+    static final int MIN_BACKLOG_SIZE = 10;
+
+    /** Queries that arrive this soon after a backlog began belong to its burst. Most arrive within 20 ms. */
+    static final long BURST_ARRIVAL_NANOS = MILLISECONDS.toNanos(32);
+
+    /** The longest wait of such a query. The last ones would otherwise wait for the whole burst. */
+    static final long BURST_WAIT_NANOS = MILLISECONDS.toNanos(4);
+
+    /** A longer backlog is an overload or a fault, which admission control and hedging handle. */
+    static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(200);
 
     private final class ScopeQueue {
         final Scope scope;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
         final Pacer pacer = new Pacer(loop, pacing, this::flush);
-        int inFlightCount; int flying; long anchor, lastStart, firstQueued; ArrayDeque<Long> starts = new ArrayDeque<>(); EventLoop.Timer timer;
+        int inFlightQueryCount;
+
         /** Includes the batches that have released their slots. */
         int unfinishedCount;
 
-        boolean hasExtraSlot;
+        long backlogStartNanos;
+        long firstArrivalNanos;
+        boolean isTimerSet;
 
         ScopeQueue(Scope scope) {
             this.scope = scope;
@@ -48,33 +68,9 @@ final class Batcher {
 
         /** Returns the number of messages that delay the next flush. */
         int flush() {
-            boolean isHeld = isInBurst() && queries.size() < MAX_BATCH_SIZE;
-            int k = waitStage != Stage.ENTRY_BATCH && X.K.get() > 0 ? maxInFlightCount : X.K.get();
-            long now = loop.getNanoTime();
-            if (k < 0) {
-                if (!starts.isEmpty() && (queries.size() < MAX_BATCH_SIZE || flying >= maxInFlightCount * MAX_BATCH_SIZE)) {
-                    if (flying >= maxInFlightCount * MAX_BATCH_SIZE) return 0;
-                    if (X.H.get() > 0 && now - starts.getFirst() > X.H.get() * 1_000_000L && firstQueued - starts.getFirst() > X.H.get() * 1_000_000L && queries.size() < flying) return 0;
-                    long due = lastStart + (lastStart - starts.getFirst()) / -k;
-                    if (due - now > 0) {
-                        if (timer != null) timer.cancel();
-                        timer = loop.schedule(due - now, pacer::requestFlush);
-                        return 0;
-                    }
-                }
-            } else
-            if (k > 0 && X.H.get() > 0 && !queries.isEmpty() && queries.size() * k <= flying && flying < k * MAX_BATCH_SIZE && firstQueued - anchor < X.H.get() * 1_000_000L) {
-                if (now - firstQueued < 4_000_000) {
-                    if (timer != null) timer.cancel();
-                    timer = loop.schedule(firstQueued + 4_000_000 - now, pacer::requestFlush);
-                    return 0;
-                }
-            } else
-            if (k > 0 ? flying > 0 && Math.min(queries.size(), MAX_BATCH_SIZE) * k <= flying : !hasExtraSlot && (isHeld || inFlightCount >= maxInFlightCount)) {
+            if (!isBatchDue()) {
                 return 0;
             }
-            hasExtraSlot = false;
-            int queuedCount = queries.size();
             List<Query> taken = new ArrayList<>();
             while (taken.size() < MAX_BATCH_SIZE && !queries.isEmpty()) {
                 Query query = queries.remove();
@@ -85,21 +81,21 @@ final class Batcher {
                     taken.add(query);
                 }
             }
-            if (burstGate != null) {
-                burstGate.recordStart(queuedCount - queries.size(), taken.size());
-            }
             if (taken.isEmpty()) {
-                if (inFlightCount == 0) {
+                if (inFlightQueryCount == 0) {
                     queuesByScope.remove(scope, this);
                 }
                 return 0;
             }
-            inFlightCount++; if (flying < 10) anchor = now; flying += taken.size(); lastStart = now; starts.add(now);
+            if (inFlightQueryCount < MIN_BACKLOG_SIZE) {
+                backlogStartNanos = loop.getNanoTime();
+            }
+            inFlightQueryCount += taken.size();
             unfinishedCount++;
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
             }
-            Batch batch = new Batch(taken, () -> { starts.remove(now); releaseSlot(taken.size()); }, () -> X.K.get() == 0 && X.B.get() != 2 || X.B.get() == 1 ? isInBurst() : false);
+            Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), this::isInBurst);
             batch.setCompletionListener(() -> unfinishedCount--);
             int messageCount = batchStarter.applyAsInt(batch);
             return messageCount > maxUnpacedMessageCount
@@ -107,12 +103,40 @@ final class Batcher {
                     : 0;
         }
 
-        void releaseSlot(int queryCount) {
-            if (burstGate != null) {
-                burstGate.recordEnd(queryCount);
+        boolean isBatchDue() {
+            if (inFlightQueryCount < MIN_BACKLOG_SIZE
+                    || Math.min(queries.size(), MAX_BATCH_SIZE) * pipelineDepth.getAsInt() > inFlightQueryCount) {
+                return true;
             }
-            inFlightCount--; flying -= queryCount;
-            if (inFlightCount == 0 || !queries.isEmpty()) {
+            if (queries.isEmpty() || inFlightQueryCount >= MAX_IN_FLIGHT_QUERY_COUNT) {
+                return false;
+            }
+            return queries.size() >= MAX_BATCH_SIZE
+                    || (firstArrivalNanos - backlogStartNanos < BURST_ARRIVAL_NANOS && awaitBurstBatch());
+        }
+
+        /** Returns whether the first query has waited {@link #BURST_WAIT_NANOS}, and otherwise flushes again then. */
+        boolean awaitBurstBatch() {
+            long delayNanos = firstArrivalNanos + BURST_WAIT_NANOS - loop.getNanoTime();
+            if (delayNanos > 0 && !isTimerSet) {
+                isTimerSet = true;
+                loop.schedule(delayNanos, () -> {
+                    isTimerSet = false;
+                    pacer.requestFlush();
+                });
+            }
+            return delayNanos <= 0;
+        }
+
+        boolean isInBurst() {
+            return waitStage == Stage.ENTRY_BATCH
+                    && inFlightQueryCount >= MIN_BACKLOG_SIZE
+                    && loop.getNanoTime() - backlogStartNanos < MAX_BURST_NANOS;
+        }
+
+        void releaseSlot(int queryCount) {
+            inFlightQueryCount -= queryCount;
+            if (inFlightQueryCount == 0 || !queries.isEmpty()) {
                 pacer.requestFlush();
             }
         }
@@ -121,8 +145,7 @@ final class Batcher {
     private final EventLoop loop;
     private final Pacing pacing;
     private final Stage waitStage;
-    private final @Nullable BurstGate burstGate;
-    private final int maxInFlightCount;
+    private final IntSupplier pipelineDepth;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
     private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
@@ -130,43 +153,31 @@ final class Batcher {
     /**
      * @param waitStage {@code ENTRY_BATCH} if queries come from clients. At a delegate, every late node would look like a burst, and a burst
      *     suspends hedging
+     * @param pipelineDepth the inverse of the fraction, and so about the number of batches in flight under a steady backlog
      * @param maxUnpacedMessageCount a batch of more messages delays the next one in proportion
      * @param batchStarter returns the number of messages that it has sent
      */
     Batcher(
             Environment environment,
             Stage waitStage,
-            int maxInFlightCount,
+            IntSupplier pipelineDepth,
             int maxUnpacedMessageCount,
             ToIntFunction<Batch> batchStarter) {
-        this.maxInFlightCount = maxInFlightCount;
+        this.pipelineDepth = pipelineDepth;
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
         pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
         this.waitStage = waitStage;
-        burstGate = waitStage == Stage.ENTRY_BATCH ? new BurstGate(loop, this::startExtraBatches) : null;
     }
 
     /** The caller bounds the number of unfinished queries. */
     void submitQuery(Query query) {
         ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
-        if (queue.queries.isEmpty()) queue.firstQueued = loop.getNanoTime();
+        if (queue.queries.isEmpty()) {
+            queue.firstArrivalNanos = loop.getNanoTime();
+        }
         queue.queries.add(query);
-        if (burstGate != null) {
-            burstGate.recordArrival();
-        }
         queue.pacer.requestFlush();
-    }
-
-    private void startExtraBatches() {
-        for (ScopeQueue queue : queuesByScope.values()) {
-            queue.hasExtraSlot = true;
-            queue.pacer.requestFlush();
-        }
-    }
-
-    private boolean isInBurst() {
-        return burstGate != null && burstGate.isInBurst();
     }
 }

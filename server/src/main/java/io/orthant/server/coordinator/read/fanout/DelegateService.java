@@ -46,7 +46,7 @@ final class DelegateService {
             Environment environment,
             ClusterView view,
             Stage waitStage,
-            int maxInFlightCount,
+            int pipelineDepth,
             ToIntBiFunction<Batch, Runnable> batchStarter) {
         loop = environment.loop();
         targetRequestsPerSecond = TARGET_REQUESTS_PER_SECOND_AND_CORE
@@ -55,7 +55,7 @@ final class DelegateService {
         batcher = new Batcher(
                 environment,
                 waitStage,
-                maxInFlightCount,
+                () -> pipelineDepth,
                 0,
                 batch -> batchStarter.applyAsInt(batch, () -> stallNotifier.notifyCallers(batch.getScope())));
         windowStartNanos = loop.getNanoTime();

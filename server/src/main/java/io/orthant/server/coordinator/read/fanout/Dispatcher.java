@@ -14,10 +14,13 @@ import io.orthant.server.trace.Stage;
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
 public final class Dispatcher {
     /** A batch takes as long as its slowest node; the batches behind it keep the other nodes busy meanwhile. */
-    private static final int MAX_BATCHES_IN_FLIGHT = 8;
+    private static final int PIPELINE_DEPTH = 8;
+
+    /** Where every node coordinates, the batches of the others do that. */
+    private static final int DIRECT_PIPELINE_DEPTH = 2;
 
     /** Aggregators limit their own rounds. A root that also waited would pass its queries on in bursts. */
-    private static final int MAX_ROOT_BATCHES_IN_FLIGHT = 64;
+    private static final int ROOT_PIPELINE_DEPTH = 64;
 
     private final QuorumReader reader;
     private final Batcher entryBatcher;
@@ -35,7 +38,7 @@ public final class Dispatcher {
         entryBatcher = new Batcher(
                 environment,
                 Stage.ENTRY_BATCH,
-                MAX_BATCHES_IN_FLIGHT,
+                () -> fanOut.isDirect(view) ? DIRECT_PIPELINE_DEPTH : PIPELINE_DEPTH,
                 fanOut.maxDirectNodeCount(),
                 forwarder::startBatch);
         // A root of few cells pauses as long as an aggregator, which could not use more frequent batches.
@@ -43,10 +46,10 @@ public final class Dispatcher {
                 environment,
                 view,
                 Stage.ROOT_BATCH,
-                MAX_ROOT_BATCHES_IN_FLIGHT,
+                ROOT_PIPELINE_DEPTH,
                 (batch, stallListener) -> Math.max(tree.startBatch(batch, stallListener), fanOut.minCellSize()));
         aggregatorService =
-                new DelegateService(environment, view, Stage.CELL_BATCH, MAX_BATCHES_IN_FLIGHT, reader::startBatch);
+                new DelegateService(environment, view, Stage.CELL_BATCH, PIPELINE_DEPTH, reader::startBatch);
         bulkService = new DelegateService(environment, view, Stage.CELL_BATCH, 1, reader::startBatch);
     }
 

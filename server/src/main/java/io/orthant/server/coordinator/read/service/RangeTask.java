@@ -140,7 +140,7 @@ final class RangeTask extends EvaluationTask {
     }
 
     private long getMaxJobCount() {
-        return Math.min(Evaluator.MAX_SHARED_PLANS, io.orthant.server.runtime.X.T.get() * 1_000_000L / load.getNanosPerPlan());
+        return Math.min(Evaluator.MAX_SHARED_PLANS, MAX_ESTIMATED_NANOS / load.getNanosPerPlan());
     }
 
     private synchronized ViewSource takeSource() {

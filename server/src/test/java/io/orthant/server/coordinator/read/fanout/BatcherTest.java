@@ -8,45 +8,99 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
-import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.server.trace.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatcherTest {
+    private static final int PIPELINE_DEPTH = 2;
+    private static final Query QUERY = new Query(
+            new Job(Job.Kind.COUNT, List.of("a"), 0, Job.NO_PIN),
+            Scope.of(IdInterval.ALL),
+            Query.Mode.SHARED,
+            Long.MAX_VALUE / 2,
+            () -> false,
+            _ -> {});
+
+    private final Simulation simulation = new Simulation(1, new RecordCodec(List.of()));
+    private final List<Batch> batches = new ArrayList<>();
+    private Batcher batcher = createBatcher("n1", Stage.ENTRY_BATCH);
+
+    @Test
+    void queriesStartAtOnceWithoutABacklog() {
+        for (int count = 1; count <= Batcher.MIN_BACKLOG_SIZE; count++) {
+            assertThat(batches).noneMatch(Batch::isInBurst);
+            submitQueries(1);
+            assertThat(batches).hasSize(count);
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void lastQueriesOfABurstWaitBriefly() {
+        submitQueries(100);
+        submitQueries(1);
+        submitQueries(1);
+        simulation.runFor(Duration.ofNanos(Batcher.BURST_WAIT_NANOS));
+        assertThat(listBatchSizes()).containsExactly(100, 2);
+    }
+
+    @Test
+    void laterQueriesWaitUntilTheBurstEndsOrIsHedged() {
+        submitQueries(100);
+        simulation.runFor(Duration.ofNanos(Batcher.BURST_ARRIVAL_NANOS));
+        submitQueries(1);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(listBatchSizes()).containsExactly(100);
+
+        batches.getFirst().releaseSlot();
+        simulation.runFor(Duration.ofMillis(1));
+        assertThat(listBatchSizes()).containsExactly(100, 1);
+        assertThat(batches).noneMatch(Batch::isInBurst);
+    }
+
+    @Test
+    void batchesGrowWithTheBacklogUpToALimit() {
+        submitQueries(20);
+        simulation.runFor(Duration.ofNanos(Batcher.BURST_ARRIVAL_NANOS));
+        for (int index = 0; index < 2_000; index++) {
+            submitQueries(1);
+        }
+        assertThat(listBatchSizes()).containsExactly(20, 11, 16, 24, 36, 54, 81, 122, 128, 128, 128, 128, 128, 128);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void onlyAnEntryNodeHoldsQueriesBehindABacklog(boolean isEntry) {
-        Simulation simulation = new Simulation(1, new RecordCodec(List.of()));
-        List<Batch> batches = new ArrayList<>();
-        Batcher batcher = new Batcher(
-                simulation.addMachine("n1").startProcess().getEnvironment(),
-                isEntry ? Stage.ENTRY_BATCH : Stage.CELL_BATCH,
-                8,
-                0,
-                batch -> {
+    void onlyANewBacklogOfAnEntryNodeIsABurst(boolean isEntry) {
+        batcher = createBatcher("n2", isEntry ? Stage.ENTRY_BATCH : Stage.CELL_BATCH);
+        submitQueries(100);
+        assertThat(batches.getFirst().isInBurst()).isEqualTo(isEntry);
+
+        simulation.runFor(Duration.ofNanos(Batcher.MAX_BURST_NANOS));
+        submitQueries(100);
+        assertThat(batches).hasSize(2).noneMatch(Batch::isInBurst);
+    }
+
+    private Batcher createBatcher(String nodeId, Stage stage) {
+        return new Batcher(
+                simulation.addMachine(nodeId).startProcess().getEnvironment(), stage, () -> PIPELINE_DEPTH, 0, batch -> {
                     batches.add(batch);
                     return 0;
                 });
-        Query query = new Query(
-                new Job(Job.Kind.COUNT, List.of("a"), 0, Job.NO_PIN),
-                Scope.of(IdInterval.ALL),
-                Query.Mode.SHARED,
-                Long.MAX_VALUE / 2,
-                () -> false,
-                _ -> {});
-        Collections.nCopies(100, query).forEach(batcher::submitQuery);
-        simulation.runFor(Duration.ofNanos(BurstGate.ARRIVAL_NANOS).plusMillis(20));
+    }
 
-        batcher.submitQuery(query);
-        simulation.runFor(Duration.ofMillis(10));
+    private void submitQueries(int count) {
+        Collections.nCopies(count, QUERY).forEach(batcher::submitQuery);
+        simulation.runFor(Duration.ofMillis(1));
+    }
 
-        assertThat(batches).hasSize(isEntry ? 1 : 2);
-        assertThat(batches.getFirst().isInBurst()).isEqualTo(isEntry);
+    private List<Integer> listBatchSizes() {
+        return batches.stream().map(batch -> batch.getJobs().size()).toList();
     }
 }
