@@ -96,7 +96,8 @@ final class ScenarioPlayer {
                 recordEvent(
                         name,
                         () -> competitor.sendOverload(
-                                new QueryGenerator(~dataset.seed(), dataset.tagCount()), overloadRates.get(overloadCount++ % overloadRates.size())));
+                                new QueryGenerator(~dataset.seed(), dataset.tagCount()),
+                                overloadRates.get(overloadCount++ % overloadRates.size())));
             case STALLED_UPLOADS -> recordEvent(name, competitor::stallUploads);
             case PAUSE, ENDPOINT_PAUSE ->
                 holdFault(name, PAUSE_TIME, () -> cluster.pauseNode(faultyNode), () -> cluster.resumeNode(faultyNode));

@@ -132,9 +132,10 @@ class ClientQueuesTest {
                         serverQueue.add(() -> {
                             completedCount++;
                             maxLatencyNanos = Math.max(maxLatencyNanos, loop.getNanoTime() - startNanos);
-if (clientId == 1) {
-maxSecondLatencyNanos = Math.max(maxSecondLatencyNanos, loop.getNanoTime() - startNanos);
-}
+                            if (clientId == 1) {
+                                maxSecondLatencyNanos =
+                                        Math.max(maxSecondLatencyNanos, loop.getNanoTime() - startNanos);
+                            }
                             endListener.run();
                         });
                     }

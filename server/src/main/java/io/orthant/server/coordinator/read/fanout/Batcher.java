@@ -20,15 +20,15 @@ import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /**
- * Groups the queries of each scope into batches. Without a backlog, a query starts at once. With one, a batch must exceed a
- * fixed fraction of the queries in flight, so batches grow with the load, and later queries stay out of the passes of a
- * burst. See journal/bursts.md. Only the event loop may call it.
+ * Groups the queries of each scope into batches. A batch starts once it exceeds a fixed fraction of the queries in flight.
+ * So an idle node starts a query at once, batches grow with the load, and later queries stay out of the passes of a burst.
+ * See journal/bursts.md. Only the event loop may call it.
  */
 final class Batcher {
     /** A batch ends when its last query does, so a larger one only delays the first answers of a burst. */
     private static final int MAX_BATCH_SIZE = 128;
 
-    /** From this many on, a full batch or a burst's is no exception to the fraction. */
+    /** Below this many queries in flight, a batch also starts when it is full or has lingered. */
     private static final int MAX_IN_FLIGHT_QUERY_COUNT = 8 * MAX_BATCH_SIZE;
 
     /**
@@ -43,8 +43,11 @@ final class Batcher {
     /** Queries that arrive this soon after a backlog began belong to its burst. Most arrive within 20 ms. */
     static final long BURST_ARRIVAL_NANOS = MILLISECONDS.toNanos(32);
 
-    /** The longest wait of such a query. The last ones would otherwise wait for the whole burst. */
-    static final long BURST_WAIT_NANOS = MILLISECONDS.toNanos(4);
+    /** The longest wait of such a query, and of any without a backlog. */
+    static final long LINGER_NANOS = MILLISECONDS.toNanos(4);
+
+    /** A backlog that reaches this size within {@link #BURST_ARRIVAL_NANOS} is a burst, which suspends hedging. That of a late node grows more slowly. */
+    static final int MIN_BURST_SIZE = 24;
 
     /** A longer backlog is an overload or a fault, which admission control and hedging handle. */
     static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(200);
@@ -59,6 +62,7 @@ final class Batcher {
         int unfinishedCount;
 
         long backlogStartNanos;
+        int burstSize;
         long firstArrivalNanos;
         boolean isTimerSet;
 
@@ -87,10 +91,7 @@ final class Batcher {
                 }
                 return 0;
             }
-            if (inFlightQueryCount < MIN_BACKLOG_SIZE) {
-                backlogStartNanos = loop.getNanoTime();
-            }
-            inFlightQueryCount += taken.size();
+            addInFlightQueries(taken.size());
             unfinishedCount++;
             if (!queries.isEmpty()) {
                 pacer.requestFlush();
@@ -104,20 +105,21 @@ final class Batcher {
         }
 
         boolean isBatchDue() {
-            if (inFlightQueryCount < MIN_BACKLOG_SIZE
+            if (inFlightQueryCount == 0
                     || Math.min(queries.size(), MAX_BATCH_SIZE) * pipelineDepth.getAsInt() > inFlightQueryCount) {
                 return true;
             }
             if (queries.isEmpty() || inFlightQueryCount >= MAX_IN_FLIGHT_QUERY_COUNT) {
                 return false;
             }
-            return queries.size() >= MAX_BATCH_SIZE
-                    || (firstArrivalNanos - backlogStartNanos < BURST_ARRIVAL_NANOS && awaitBurstBatch());
+            boolean isBehindBacklog = inFlightQueryCount >= MIN_BACKLOG_SIZE
+                    && firstArrivalNanos - backlogStartNanos >= BURST_ARRIVAL_NANOS;
+            return queries.size() >= MAX_BATCH_SIZE || (!isBehindBacklog && awaitLinger());
         }
 
-        /** Returns whether the first query has waited {@link #BURST_WAIT_NANOS}, and otherwise flushes again then. */
-        boolean awaitBurstBatch() {
-            long delayNanos = firstArrivalNanos + BURST_WAIT_NANOS - loop.getNanoTime();
+        /** Returns whether the first query has waited {@link #LINGER_NANOS}, and otherwise flushes again then. */
+        boolean awaitLinger() {
+            long delayNanos = firstArrivalNanos + LINGER_NANOS - loop.getNanoTime();
             if (delayNanos > 0 && !isTimerSet) {
                 isTimerSet = true;
                 loop.schedule(delayNanos, () -> {
@@ -128,9 +130,21 @@ final class Batcher {
             return delayNanos <= 0;
         }
 
+        void addInFlightQueries(int queryCount) {
+            long now = loop.getNanoTime();
+            if (inFlightQueryCount < MIN_BACKLOG_SIZE) {
+                backlogStartNanos = now;
+                burstSize = 0;
+            }
+            inFlightQueryCount += queryCount;
+            if (now - backlogStartNanos < BURST_ARRIVAL_NANOS) {
+                burstSize = Math.max(burstSize, inFlightQueryCount);
+            }
+        }
+
         boolean isInBurst() {
             return waitStage == Stage.ENTRY_BATCH
-                    && inFlightQueryCount >= MIN_BACKLOG_SIZE
+                    && burstSize >= MIN_BURST_SIZE
                     && loop.getNanoTime() - backlogStartNanos < MAX_BURST_NANOS;
         }
 

@@ -33,12 +33,24 @@ class BatcherTest {
     private Batcher batcher = createBatcher("n1", Stage.ENTRY_BATCH);
 
     @Test
-    void queriesStartAtOnceWithoutABacklog() {
-        for (int count = 1; count <= Batcher.MIN_BACKLOG_SIZE; count++) {
-            assertThat(batches).noneMatch(Batch::isInBurst);
+    void queriesStartAtOnceOnAnIdleNodeAndLingerWithoutABacklog() {
+        submitQueries(1);
+        submitQueries(1);
+        assertThat(batches).hasSize(2);
+
+        simulation.runFor(Duration.ofSeconds(1));
+        submitQueries(1);
+        assertThat(batches).hasSize(2);
+        simulation.runFor(Duration.ofNanos(Batcher.LINGER_NANOS));
+        assertThat(batches).hasSize(3);
+    }
+
+    @Test
+    void gradualBacklogIsNoBurst() {
+        for (int index = 0; index < 100; index++) {
             submitQueries(1);
-            assertThat(batches).hasSize(count);
-            simulation.runFor(Duration.ofSeconds(1));
+            simulation.runFor(Duration.ofMillis(3));
+            assertThat(batches).noneMatch(Batch::isInBurst);
         }
     }
 
@@ -47,7 +59,7 @@ class BatcherTest {
         submitQueries(100);
         submitQueries(1);
         submitQueries(1);
-        simulation.runFor(Duration.ofNanos(Batcher.BURST_WAIT_NANOS));
+        simulation.runFor(Duration.ofNanos(Batcher.LINGER_NANOS));
         assertThat(listBatchSizes()).containsExactly(100, 2);
     }
 
@@ -89,7 +101,11 @@ class BatcherTest {
 
     private Batcher createBatcher(String nodeId, Stage stage) {
         return new Batcher(
-                simulation.addMachine(nodeId).startProcess().getEnvironment(), stage, () -> PIPELINE_DEPTH, 0, batch -> {
+                simulation.addMachine(nodeId).startProcess().getEnvironment(),
+                stage,
+                () -> PIPELINE_DEPTH,
+                0,
+                batch -> {
                     batches.add(batch);
                     return 0;
                 });
