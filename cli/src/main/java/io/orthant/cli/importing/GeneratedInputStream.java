@@ -52,14 +52,19 @@ abstract class GeneratedInputStream extends InputStream {
         }
     }
 
-    private ByteArrayInputStream fillBuffer() throws IOException {
-        if (isClosed) {
-            throw new IOException("the stream is closed");
-        }
+    /** The first read calls this if nothing else has. */
+    void startWriting() {
         if (!hasStarted) {
             hasStarted = true;
             Thread.ofPlatform().name("import-reader").daemon().start(this::writePieces);
         }
+    }
+
+    private ByteArrayInputStream fillBuffer() throws IOException {
+        if (isClosed) {
+            throw new IOException("the stream is closed");
+        }
+        startWriting();
         try {
             while (pending.available() == 0 && !hasEnded) {
                 byte[] piece = pieces.take();
