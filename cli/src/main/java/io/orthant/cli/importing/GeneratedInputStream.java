@@ -52,19 +52,14 @@ abstract class GeneratedInputStream extends InputStream {
         }
     }
 
-    /** The first read calls this if nothing else has. */
-    void startWriting() {
-        if (!hasStarted) {
-            hasStarted = true;
-            Thread.ofPlatform().name("import-reader").daemon().start(this::writePieces);
-        }
-    }
-
     private ByteArrayInputStream fillBuffer() throws IOException {
         if (isClosed) {
             throw new IOException("the stream is closed");
         }
-        startWriting();
+        if (!hasStarted) {
+            hasStarted = true;
+            Thread.ofPlatform().name("import-reader").daemon().start(this::writePieces);
+        }
         try {
             while (pending.available() == 0 && !hasEnded) {
                 byte[] piece = pieces.take();

@@ -12,7 +12,6 @@ import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.ColumnSelection;
 import io.orthant.server.ingest.InvalidImportException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -40,8 +39,7 @@ final class ParquetInputStream extends GeneratedInputStream {
      * @param slice null reads all rows
      * @param progress receives the share of the file's bytes that further rows stand for
      */
-    ParquetInputStream(
-            Path path, @Nullable RowSlice slice, boolean hasHeader, TableColumns columns, LongConsumer progress)
+    ParquetInputStream(Path path, @Nullable RowSlice slice, TableColumns columns, LongConsumer progress)
             throws IOException {
 
         this.progress = progress;
@@ -58,13 +56,11 @@ final class ParquetInputStream extends GeneratedInputStream {
         try {
             List<SchemaNode> readFields =
                     fields.stream().filter(field -> isRead(field, columns)).toList();
-            if (hasHeader) {
-                // The header also names the other columns, so that the response reports them as ignored.
-                Stream.concat(readFields.stream(), fields.stream())
-                        .distinct()
-                        .forEach(field -> csv.appendColumnName(field.name()));
-                csv.endRow();
-            }
+            // The header also names the other columns, so that the response reports them as ignored.
+            Stream.concat(readFields.stream(), fields.stream())
+                    .distinct()
+                    .forEach(field -> csv.appendColumnName(field.name()));
+            csv.endRow();
             readColumns = new ParquetColumn[readFields.size()];
             Arrays.setAll(
                     readColumns,
@@ -84,15 +80,6 @@ final class ParquetInputStream extends GeneratedInputStream {
             file.close();
             throw createReadError(e);
         }
-    }
-
-    /** Opens all rows of a file as one stream. */
-    static InputStream openAllRows(Path path, TableColumns columns, LongConsumer progress) throws IOException {
-        List<RowSlice> slices = RowSlice.splitForConversion(readGroupRowCounts(path));
-        return slices.size() < 2
-                ? new ParquetInputStream(path, null, true, columns, progress)
-                : new JoinedSlicesInputStream(
-                        slices, slice -> new ParquetInputStream(path, slice, slice.startRow() == 0, columns, progress));
     }
 
     /** Returns the number of rows in each row group. */

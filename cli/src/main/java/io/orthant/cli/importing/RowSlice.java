@@ -8,31 +8,12 @@ record RowSlice(long startRow, long endRow) {
     /** A smaller file is one request, so that an invalid row leaves all of it out. */
     static final long MAX_UNSPLIT_ROW_COUNT = 2_000_000;
 
-    /** The CSV of this many rows usually fits the queue of a {@link GeneratedInputStream}. */
-    private static final long CONVERTED_ROW_COUNT = 500_000;
-
-    /** Each slice parses the file's whole index. */
-    private static final int MAX_CONVERTED_SLICE_COUNT = 256;
-
     /** Returns at most {@code maxSliceCount} slices of whole row groups and similar size, which cover the file. */
     static List<RowSlice> splitRowGroups(List<Long> groupRowCounts, int maxSliceCount) {
         long totalRowCount = groupRowCounts.stream().mapToLong(Long::longValue).sum();
         if (totalRowCount <= MAX_UNSPLIT_ROW_COUNT) {
             return List.of(new RowSlice(0, totalRowCount));
         }
-        return splitEvenly(groupRowCounts, totalRowCount, maxSliceCount);
-    }
-
-    /** Returns slices of about {@link #CONVERTED_ROW_COUNT} rows. */
-    static List<RowSlice> splitForConversion(List<Long> groupRowCounts) {
-        long totalRowCount = groupRowCounts.stream().mapToLong(Long::longValue).sum();
-        return splitEvenly(
-                groupRowCounts,
-                totalRowCount,
-                Math.clamp(totalRowCount / CONVERTED_ROW_COUNT, 1, MAX_CONVERTED_SLICE_COUNT));
-    }
-
-    private static List<RowSlice> splitEvenly(List<Long> groupRowCounts, long totalRowCount, int maxSliceCount) {
         List<RowSlice> slices = new ArrayList<>();
         long startRow = 0;
         long endRow = 0;

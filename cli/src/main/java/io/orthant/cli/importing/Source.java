@@ -112,9 +112,7 @@ public record Source(
     private InputStream decodeContent(InputStream stored, TableColumns columns, LongConsumer progress)
             throws IOException {
         if (file != null && peekHex(stored).equals(PARQUET_PREFIX)) {
-            return slice == null
-                    ? ParquetInputStream.openAllRows(file, columns, progress)
-                    : new ParquetInputStream(file, slice, true, columns, progress);
+            return new ParquetInputStream(file, slice, columns, progress);
         }
         InputStream content = ZSTD_PREFIXES.stream().anyMatch(peekHex(stored)::startsWith)
                 ? new BufferedInputStream(new ZstdInputStream(stored))
@@ -127,7 +125,7 @@ public record Source(
         try (content;
                 OutputStream output = Files.newOutputStream(copy)) {
             content.transferTo(output);
-            return new ParquetInputStream(copy, null, true, columns, _ -> {});
+            return new ParquetInputStream(copy, null, columns, _ -> {});
         } finally {
             Files.delete(copy);
         }
