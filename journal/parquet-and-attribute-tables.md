@@ -75,6 +75,19 @@ Medians of 5 to 11 alternating runs, in seconds; compare only within a row.
 | | 2 million pairs | 0.84 | 1.16 | 0.94 |
 | Huge pages for the heap; dropped | 10 million users, `--replace` | 2.2 | 2.6 | 2.7 |
 
+The result on an idle virtual machine of 8 cores, which three nodes and the command share. Medians of seven alternating runs. The last column converts four
+slices of one request at once; the commit "Convert the row groups of one Parquet request in parallel" has it, and the next one removes it.
+
+| Input | CSV | Parquet | With parallel conversion |
+|---|---|---|---|
+| 10,000 pairs | 0.43 | 0.49 | |
+| 2 million pairs | 0.84 | 1.05 | 1.11 |
+| 10 million users, 3 columns | 1.94 | 2.46 | |
+| The same with `--replace` | 2.19 | 2.59 | 2.57 |
+
+So slices win only where cores are idle, and otherwise Parquet is 13 to 27% slower: it does all of CSV's work and the decoding too. To be faster everywhere, it must spare the
+node the parsing. That needs an import format of ID arrays and dictionary indexes, in which the node applies its rules once per distinct value. It is not built.
+
 ## Findings from other writers' files
 
 Fifty tables from PyArrow, pandas and DuckDB covered the codecs, encodings and types. From the code, I then found one silent error: with `--tag` on a cluster of
