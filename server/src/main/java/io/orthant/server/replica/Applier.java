@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class Applier {
     /** About 3,000 scattered pairs, or under a millisecond on the loop. */
     static final int SMALL_ENTRY_BYTES = 64 << 10;
+
+    /** A backlog of entries of this mean size still applies in place. Copying would make it grow. */
+    private static final int BACKLOG_ENTRY_BYTES = 8 << 10;
+
+    private static final int MAX_BACKLOG_BYTES = 256 << 10;
+
     /** A version is published at least this often during a catch-up. */
     private static final int MAX_RUN_BYTES = 4 << 20;
 
@@ -174,12 +180,17 @@ final class Applier {
     /** The caller must run the jobs of {@code runner} in the same task. */
     void applyThrough(RaftLog log, long commitIndex, UpdateRunner runner) {
         ReadView view = getView();
-        boolean isLarge =
-                log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > SMALL_ENTRY_BYTES;
+        long maxSmallBytes =
+                Math.clamp((commitIndex - view.appliedIndex()) * BACKLOG_ENTRY_BYTES, SMALL_ENTRY_BYTES, MAX_BACKLOG_BYTES);
+        boolean isLarge = log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > maxSmallBytes;
         if (isLent || view.appliedIndex() >= commitIndex || !budget.admitsEntries(isLarge, retry)) {
             return;
         }
         if (isLarge && mustWaitForMemory()) {
+            return;
+        }
+        if (!isLarge && runner.isFull()) {
+            retry.run();
             return;
         }
         List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);

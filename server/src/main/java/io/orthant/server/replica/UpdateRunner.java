@@ -14,6 +14,9 @@ final class UpdateRunner {
     /** About 2 ms of work, so only a backlog takes the risk that the loop waits for a preempted worker. */
     private static final int MIN_BYTES_PER_THREAD = 48 << 10;
 
+    /** Bounds the time for which one flush keeps the loop from heartbeats and counts. */
+    private static final int MAX_PENDING_BYTES = 512 << 10;
+
     private record Job(Runnable edit, Runnable completion) {}
 
     private final Workers workers;
@@ -22,6 +25,11 @@ final class UpdateRunner {
 
     UpdateRunner(Workers workers) {
         this.workers = workers;
+    }
+
+    /** Returns whether further updates should wait for the next flush. */
+    boolean isFull() {
+        return pendingBytes >= MAX_PENDING_BYTES;
     }
 
     /** {@code edit} runs on any thread, and {@code completion} on the event loop after all edits. */
