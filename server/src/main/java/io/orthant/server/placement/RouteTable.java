@@ -2,6 +2,7 @@ package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Configuration;
+import io.orthant.raft.Member;
 import io.orthant.server.placement.PlacementMessages.RouteRecord;
 import io.orthant.server.replica.RangeDescriptor;
 import java.util.ArrayList;
@@ -129,9 +130,17 @@ final class RouteTable {
         if (leader != null && configuration.findMember(leader) == null) {
             leader = null;
         }
-        Route route = new Route(new RangeDescriptor(known.route.getInterval(), configuration), leader);
+        Route route = new Route(new RangeDescriptor(known.route.getInterval(), internNodeIds(configuration)), leader == null ? null : leader.intern());
         long newTerm = takesLeader ? Math.max(term, known.term) : known.term;
         putEntry(key, route, newTerm, isNews ? nextSequence.getAsLong() : known.sequence);
+    }
+
+    /** Each round of counts reads the node IDs of all routes, and separate copies would cost it a cache miss each. */
+    private static Configuration internNodeIds(Configuration configuration) {
+        List<Member> members = configuration.members().stream()
+                .map(member -> new Member(member.replicaId(), member.nodeId().intern(), member.isVoter()))
+                .toList();
+        return new Configuration(configuration.generation(), members, configuration.nextReplicaId());
     }
 
     /** Cuts the entry that contains {@code firstId}. Both halves keep its members until newer ones are learned. */

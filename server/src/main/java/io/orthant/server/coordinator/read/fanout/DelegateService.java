@@ -20,8 +20,8 @@ final class DelegateService {
     /** A delegate also sends its own batches and replicates, so requests may take only about a fifth of a core. */
     private static final int TARGET_REQUESTS_PER_SECOND_AND_CORE = 500;
 
-    /** Requests occupy the event loop and the kernel, so further cores do not help. */
-    private static final int MAX_USED_CORE_COUNT = 2;
+    /** Spare cores take the kernel's share of a request, and then the event loop is the limit. */
+    private static final int MAX_USED_CORE_COUNT = 6;
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
