@@ -46,6 +46,7 @@ final class Planner {
     private long lastSplitRound;
     private long lastBalancingRound;
     private int lastRangeCount;
+    private double maxReportedFraction;
 
     /** The ID of the last range when a split of it was requested; its successor is placed while it is empty. */
     private long splittingTailRangeId = Long.MAX_VALUE;
@@ -68,6 +69,7 @@ final class Planner {
     /** Plans repairs and first placements, and with {@code optimizes} also splits or balancing. */
     void runRound(Set<Long> reservedRangeIds, boolean optimizes) {
         markNewTail();
+        resetGroupsIfUninformed();
         ClusterModel model = ranges.createModel(reservedRangeIds);
         RepairPolicy.planRepairs(model);
         FirstPlacementPolicy.listUnplaceableRanges(model).forEach(ranges::skipFirstPlacement);
@@ -95,6 +97,18 @@ final class Planner {
             }
         }
         model.getAssignments().forEach(ranges::startAssignment);
+    }
+
+    /** A new controller forms groups before the ranges have reported. If it kept those, it would move the ranges onto them. */
+    private void resetGroupsIfUninformed() {
+        if (maxReportedFraction >= 1) {
+            return;
+        }
+        double fraction = (double) ranges.listRanges().size() / directory.getRoutes().getRoutesWithSystem().size();
+        if (fraction >= MIN_REPORTED_FRACTION && fraction > maxReportedFraction) {
+            maxReportedFraction = fraction;
+            ranges.resetGroups();
+        }
     }
 
     private boolean sampleGrowth(List<RangeInfo> reported) {

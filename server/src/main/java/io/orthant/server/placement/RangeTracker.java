@@ -49,7 +49,7 @@ final class RangeTracker {
     private final Directory directory;
     private final NodeTracker nodes;
     private final NavigableMap<Long, TrackedRange> rangesById = new TreeMap<>();
-    private final ReplicaGroups groups = new ReplicaGroups();
+    private ReplicaGroups groups = new ReplicaGroups();
 
     RangeTracker(Environment environment, Transport transport, Directory directory, NodeTracker nodes) {
         this.environment = environment;
@@ -212,6 +212,11 @@ final class RangeTracker {
         List<NodeFacts> nodeFacts = new ArrayList<>();
         moveSlotsByNodeId.forEach((nodeId, slotCount) -> nodeFacts.add(nodes.getFacts(nodeId, slotCount)));
         return new ClusterModel(nodeFacts, rangeFacts, groups);
+    }
+
+    /** Makes the next model derive the groups from the ranges again. */
+    void resetGroups() {
+        groups = new ReplicaGroups();
     }
 
     private RangeFacts createFacts(TrackedRange range, boolean isBusy) {
