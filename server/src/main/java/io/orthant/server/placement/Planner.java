@@ -104,7 +104,8 @@ final class Planner {
         if (maxReportedFraction >= 1) {
             return;
         }
-        double fraction = (double) ranges.listRanges().size() / directory.getRoutes().getRoutesWithSystem().size();
+        double fraction = (double) ranges.listRanges().size()
+                / directory.getRoutes().getRoutesWithSystem().size();
         if (fraction >= MIN_REPORTED_FRACTION && fraction > maxReportedFraction) {
             maxReportedFraction = fraction;
             ranges.resetGroups();

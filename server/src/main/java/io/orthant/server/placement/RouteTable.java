@@ -130,7 +130,9 @@ final class RouteTable {
         if (leader != null && configuration.findMember(leader) == null) {
             leader = null;
         }
-        Route route = new Route(new RangeDescriptor(known.route.getInterval(), internNodeIds(configuration)), leader == null ? null : leader.intern());
+        Route route = new Route(
+                new RangeDescriptor(known.route.getInterval(), internNodeIds(configuration)),
+                leader == null ? null : leader.intern());
         long newTerm = takesLeader ? Math.max(term, known.term) : known.term;
         putEntry(key, route, newTerm, isNews ? nextSequence.getAsLong() : known.sequence);
     }

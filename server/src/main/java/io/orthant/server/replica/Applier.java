@@ -180,8 +180,8 @@ final class Applier {
     /** The caller must run the jobs of {@code runner} in the same task. */
     void applyThrough(RaftLog log, long commitIndex, UpdateRunner runner) {
         ReadView view = getView();
-        long maxSmallBytes =
-                Math.clamp((commitIndex - view.appliedIndex()) * BACKLOG_ENTRY_BYTES, SMALL_ENTRY_BYTES, MAX_BACKLOG_BYTES);
+        long maxSmallBytes = Math.clamp(
+                (commitIndex - view.appliedIndex()) * BACKLOG_ENTRY_BYTES, SMALL_ENTRY_BYTES, MAX_BACKLOG_BYTES);
         boolean isLarge = log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > maxSmallBytes;
         if (isLent || view.appliedIndex() >= commitIndex || !budget.admitsEntries(isLarge, retry)) {
             return;

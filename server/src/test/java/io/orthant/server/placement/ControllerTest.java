@@ -298,7 +298,30 @@ class ControllerTest {
                 .allSatisfy(range -> assertThat(range.getVoterNodeIds().stream().map(cluster::getZone))
                         .doesNotHaveDuplicates());
         cluster.runFor(15);
-        assertOneLeaderPerGroup(cluster.listRanges(), 4);
+        assertOneLeaderPerGroup(cluster.listRanges(), 12);
+    }
+
+    @Test
+    void restartOfAllNodesMovesNoRange() {
+        for (int seed = 0; seed < 4; seed++) {
+            PlacementCluster cluster = PlacementCluster.found(seed, 12, 3);
+            cluster.await(cluster.getAdmin().prepareImport(new IdInterval(0, 48 * CHUNK * 16 - 1), 48 * 90_000_000L));
+            cluster.runFor(15);
+            List<List<String>> expected = cluster.listRanges().stream()
+                    .map(RangeInfo::getVoterNodeIds)
+                    .toList();
+
+            for (int index = 0; index < 12; index++) {
+                cluster.killNode("n" + index);
+            }
+            for (int index = 0; index < 12; index++) {
+                cluster.restartNode("n" + index);
+                cluster.runFor(1);
+            }
+            cluster.runFor(60);
+
+            assertThat(cluster.listRanges()).map(RangeInfo::getVoterNodeIds).isEqualTo(expected);
+        }
     }
 
     @ParameterizedTest

@@ -65,8 +65,9 @@ public final class FirstPlacementPolicy {
         for (List<NodeModel> group : model.activeGroups) {
             double penalty = 0;
             for (NodeModel node : group) {
-                penalty += LoadPenalty.getNodeChange(
-                        model, node, range, 1, neighborVoters.contains(node) ? neighborMargin : 0);
+                double margin = getExcessBytes(node, group) / model.getMeanBytes()
+                        + (neighborVoters.contains(node) ? neighborMargin : 0);
+                penalty += LoadPenalty.getNodeChange(model, node, range, 1, margin);
             }
             if (penalty < lowestPenalty) {
                 best = group;
@@ -74,5 +75,17 @@ public final class FirstPlacementPolicy {
             }
         }
         return best;
+    }
+
+    /** Returns the bytes on {@code group} above the mean of the node's groups. Balancing only the nodes would leave most overlapping groups empty. */
+    private static double getExcessBytes(NodeModel node, List<NodeModel> group) {
+        if (node.groups.size() < ClusterModel.MAX_REPLICAS) {
+            return 0;
+        }
+        double groupBytes = node.ranges.stream()
+                .filter(range -> range.mobility != Mobility.UNPLACED && range.hasVoters(group))
+                .mapToDouble(range -> range.bytes)
+                .sum();
+        return groupBytes - node.bytes / node.groups.size();
     }
 }

@@ -45,6 +45,11 @@ public final class GroupBalancer {
     private static void regroupRanges(ClusterModel model) {
         // A dead node may return or be replaced, so its two peers keep their ranges.
         boolean hasDeadNode = model.nodes.stream().anyMatch(node -> node.facts.condition() == Condition.DEAD);
+        if (hasDeadNode && GroupFormation.spreadsPeers(model.getActiveNodeCount())) {
+            // The targets of a repair are mostly peers already, so regrouping would double the copies to save few
+            // frames.
+            return;
+        }
         int maxCopyCount = hasDeadNode ? 1 : ClusterModel.MAX_REPLICAS;
         Map<String, Double> meanBytesByZone = model.activeNodes.stream()
                 .collect(Collectors.groupingBy(

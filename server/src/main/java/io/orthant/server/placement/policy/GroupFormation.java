@@ -14,17 +14,25 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Covers the nodes with groups of three that span as many zones, and overlap as little, as possible. Voter sets that already hold
+ * Covers the nodes with groups of three that span as many zones, and overlap as evenly, as possible. Voter sets that already hold
  * data are preferred, so a change of members leaves the other groups as they are.
  */
 final class GroupFormation {
-    /** Below this size, a remainder of one or two nodes is too large a share of the cluster to leave half used. */
-    private static final int MIN_UNEVEN_NODE_COUNT = 12;
+    /**
+     * From this size on each node is in three groups, so that counts can leave a slow node for six others. That was measured on 12
+     * nodes, which must not regroup when two die. A smaller cluster overlaps only to use a remainder of one or two nodes fully. See
+     * journal/compact-profile.md.
+     */
+    private static final int MIN_OVERLAP_NODE_COUNT = 10;
+
+    /** A larger cluster has several cells, whose groups must stay apart. */
+    private static final int MAX_OVERLAP_NODE_COUNT = 2 * NodeCells.DEFAULT_MIN_SIZE - 1;
 
     private final List<NodeModel> members;
     private final int groupSize;
     private final int maxZonePeers;
     private final int groupsPerNode;
+    private final boolean spreadsPeers;
     private final Set<Set<NodeModel>> groups = new LinkedHashSet<>();
     private final Map<NodeModel, Integer> groupCounts = new HashMap<>();
     private final Map<String, Integer> vacanciesByZone = new HashMap<>();
@@ -36,13 +44,19 @@ final class GroupFormation {
         maxZonePeers = Math.max(0, groupSize - zoneCount);
         // With exactly three zones, each holds a full copy, and no overlap can even out their nodes.
         boolean needsOverlap = members.size() % MAX_REPLICAS != 0
-                && members.size() < MIN_UNEVEN_NODE_COUNT
+                && members.size() < MIN_OVERLAP_NODE_COUNT
                 && zoneCount != MAX_REPLICAS;
-        groupsPerNode = needsOverlap ? MAX_REPLICAS : 1;
+        spreadsPeers = spreadsPeers(members.size());
+        groupsPerNode = needsOverlap || spreadsPeers ? MAX_REPLICAS : 1;
         for (NodeModel node : members) {
             groupCounts.put(node, 0);
             vacanciesByZone.merge(node.getFailureDomain(), groupsPerNode, Integer::sum);
         }
+    }
+
+    /** Returns whether each of {@code nodeCount} nodes is in three groups with different peers. */
+    static boolean spreadsPeers(int nodeCount) {
+        return nodeCount >= MIN_OVERLAP_NODE_COUNT && nodeCount <= MAX_OVERLAP_NODE_COUNT;
     }
 
     static List<Set<NodeModel>> formGroups(List<NodeModel> members, List<RangeModel> ranges) {
@@ -54,7 +68,21 @@ final class GroupFormation {
         GroupFormation existing = new GroupFormation(members);
         voterSets.stream().limit(formed.groups.size()).forEach(existing::addGroup);
         boolean keepsExisting = existing.isComplete() && existing.getOverlap(members) <= formed.getOverlap(members);
-        return List.copyOf(keepsExisting ? existing.groups : formed.groups);
+        // A group that holds no range is unknown, and a different cover would move ranges after each election.
+        boolean isSettled = formed.spreadsPeers
+                && ranges.stream().allMatch(range -> members.containsAll(range.voters))
+                && voterSets.size() <= formed.groups.size()
+                && members.stream().allMatch(node -> existing.getGroupCount(node) > 0 && !formed.isUnderloaded(node));
+        return List.copyOf(keepsExisting || isSettled ? existing.groups : formed.groups);
+    }
+
+    private boolean isUnderloaded(NodeModel node) {
+        double zoneMeanBytes = members.stream()
+                .filter(peer -> peer.facts.zone().equals(node.facts.zone()))
+                .mapToDouble(peer -> peer.bytes)
+                .average()
+                .orElseThrow();
+        return 3 * node.bytes < 2 * zoneMeanBytes;
     }
 
     /** Returns the voter sets that could be groups, the one with the most bytes first. */
@@ -110,6 +138,7 @@ final class GroupFormation {
         Map<NodeModel, Integer> sharedRangeCounts = new HashMap<>();
         Comparator<NodeModel> preference = Comparator.comparingInt(this::getGroupCount)
                 .thenComparingInt(node -> -vacanciesByZone.getOrDefault(node.getFailureDomain(), 0))
+                .thenComparingLong(node -> spreadsPeers ? countSharedGroups(node, group) : 0)
                 .thenComparingInt(node -> -sharedRangeCounts.getOrDefault(node, 0))
                 .thenComparing(node -> !node.sharesCellWithAny(group));
         for (int index = 0; index < groupSize; index++) {
@@ -123,6 +152,13 @@ final class GroupFormation {
                     });
         }
         return new LinkedHashSet<>(group);
+    }
+
+    private long countSharedGroups(NodeModel node, List<NodeModel> peers) {
+        return groups.stream()
+                .filter(group -> group.contains(node))
+                .mapToLong(group -> peers.stream().filter(group::contains).count())
+                .sum();
     }
 
     private boolean canJoin(NodeModel node, List<NodeModel> group) {

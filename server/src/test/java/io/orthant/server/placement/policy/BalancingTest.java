@@ -36,7 +36,9 @@ class BalancingTest {
 
         assertThat(cluster.getByteImbalance()).isLessThan(1.25);
         assertThat(cluster.getWriteImbalance()).isLessThan(1.4);
-        assertThat(cluster.getLeadersByVoters().values()).hasSize(4).allMatch(leaders -> leaders.size() == 1);
+        assertThat(cluster.getLeadersByVoters().values())
+                .hasSizeBetween(4, 12)
+                .allMatch(leaders -> leaders.size() == 1);
         assertThat(cluster.copiedReplicaCount).as("the minimum is 108").isLessThan(135);
     }
 

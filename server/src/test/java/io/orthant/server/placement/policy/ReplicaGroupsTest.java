@@ -28,9 +28,10 @@ class ReplicaGroupsTest {
         cluster.runUntilStable(ModelCluster::planAll);
         // Where each node is in several groups, a new controller cannot know those that hold no range.
         boolean isOverlapping = cluster.nodes.size() < 12 && cluster.nodes.size() % 3 != 0 && zoneCount != 3;
+        int oneMoveCopyCount = GroupFormation.spreadsPeers(cluster.nodes.size()) ? 3 : 0;
         assertThat(cluster.copiedReplicaCount - earlierCopyCount)
                 .as("copies by a new controller on %d nodes in %d zones", cluster.nodes.size(), zoneCount)
-                .isLessThanOrEqualTo(isOverlapping ? cluster.ranges.size() / 5 : 0);
+                .isLessThanOrEqualTo(isOverlapping ? cluster.ranges.size() / 5 : oneMoveCopyCount);
     }
 
     @Test
@@ -39,9 +40,28 @@ class ReplicaGroupsTest {
             ModelCluster cluster = new ModelCluster().addNodes(3, zoneCount).loadRanges(120, 500_000, 1);
             for (int nodeCount = 4; nodeCount <= 26; nodeCount++) {
                 cluster.addNodes(1, zoneCount).runUntilStable(ModelCluster::planAll);
-                assertGrouped(cluster, nodeCount < 12 ? nodeCount + 1 : nodeCount / 3 + 2, zoneCount);
+                assertGrouped(
+                        cluster, nodeCount < 24 ? nodeCount + (nodeCount < 10 ? 1 : 2) : nodeCount / 3 + 2, zoneCount);
             }
         }
+    }
+
+    @Test
+    void eachOfTwelveNodesSharesRangesWithMostOthersAndADeathMovesOnlyItsReplicas() {
+        ModelCluster cluster = new ModelCluster().addNodes(12, 3).loadRanges(120, 0, 7);
+        cluster.runUntilStable(ModelCluster::planAll);
+        assertGrouped(cluster, 12, 3);
+        assertThat(cluster.nodes.keySet())
+                .allSatisfy(nodeId -> assertThat(cluster.ranges.stream()
+                                .filter(range -> range.voters.contains(nodeId))
+                                .flatMap(range -> range.voters.stream())
+                                .distinct())
+                        .hasSizeGreaterThanOrEqualTo(6));
+
+        cluster.setCondition("n3", Condition.DEAD);
+        cluster.runUntilStable(ModelCluster::planAll);
+
+        assertThat(cluster.copiedReplicaCount).isLessThanOrEqualTo(33);
     }
 
     @Test
@@ -55,7 +75,9 @@ class ReplicaGroupsTest {
                 }
             }
             cluster.loadRanges(120, 500_000, 2).runUntilStable(ModelCluster::planAll);
-            assertGrouped(cluster, Arrays.stream(zoneSizes).max().orElseThrow(), 3);
+            int groupsPerNode = cluster.nodes.size() < 24 ? 3 : 1;
+            assertGrouped(
+                    cluster, groupsPerNode * Arrays.stream(zoneSizes).max().orElseThrow(), 3);
         }
     }
 

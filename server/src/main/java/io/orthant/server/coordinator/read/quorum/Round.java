@@ -113,7 +113,8 @@ final class Round {
             reader.ticker.addPoller(this::poll);
         }
         // With few jobs in flight the loop has time to spare, and a longer pause would only delay the next count.
-        return Math.max(attempts.getCount(), Math.min(2 * reader.openJobCount, readsByRangeId.size() / RANGES_PER_MESSAGE));
+        return Math.max(
+                attempts.getCount(), Math.min(2 * reader.openJobCount, readsByRangeId.size() / RANGES_PER_MESSAGE));
     }
 
     private boolean poll() {
