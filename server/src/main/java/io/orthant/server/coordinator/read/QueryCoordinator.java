@@ -265,7 +265,7 @@ public final class QueryCoordinator {
         return submitRequest(
                 options,
                 false,
-                context -> job.run(context, Query.Mode.ITEMIZED, true)
+                context -> job.run(context, Query.Mode.BULK, true)
                         .thenApply(answer -> answer.result().tiles().stream()
                                 .map(tile -> new PinnedRange(
                                         tile.getInterval(),
