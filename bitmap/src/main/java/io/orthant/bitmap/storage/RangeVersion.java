@@ -1,5 +1,6 @@
 package io.orthant.bitmap.storage;
 
+import java.util.BitSet;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * without a lock. Reading it after the last release throws {@link IllegalStateException}.
  */
 public final class RangeVersion {
-    /** Finding a smaller tag in the files costs more than copying it. */
-    private static final int MIN_LARGE_TAG_BYTES = 16 << 10;
+    
 
     private final RangeContent content;
     private final IdInterval interval;
@@ -62,13 +62,14 @@ public final class RangeVersion {
     }
 
     /**
-     * Returns an equal version that reads its large saved tags from the files, for the caller to release. Updates would
-     * otherwise copy most of the range within a second, since the large tags get most of them.
+     * Returns an equal version that reads its saved bitsets from the files, for the caller to release. Updates would
+     * otherwise copy all of them within about a second.
      */
-    public RangeVersion retainWithoutLargeTags() {
+    public RangeVersion retainWithoutBitsets() {
         RangeContent fork = getContent().fork();
-        for (TagKey key : fork.keys.toArray()) {
-            if (Blocks.getByteCount(fork.directory.getHandle(key)) >= MIN_LARGE_TAG_BYTES) {
+        BitSet bitsetIndexes = fork.directory.findBitsets();
+for (TagKey key : fork.keys.toArray()) {
+if (bitsetIndexes.get(key.getIndex())) {
                 fork.evictTag(key);
             }
         }

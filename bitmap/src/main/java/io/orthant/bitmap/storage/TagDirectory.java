@@ -1,5 +1,6 @@
 package io.orthant.bitmap.storage;
 
+import java.util.BitSet;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
 import java.util.Arrays;
@@ -65,7 +66,19 @@ final class TagDirectory {
         return entry == 0 ? Blocks.ABSENT : Entries.getHandle(entry);
     }
 
-    /** Returns the address of an entry for writing. Its block may still be shared. */
+    /** Returns the key indexes of the bitsets, in one sequential scan. */
+BitSet findBitsets() {
+BitSet indexes = new BitSet();
+for (int index = 0; index < pages.length * PAGE_ENTRIES; index++) {
+long page = pages[index >>> PAGE_BITS];
+if (page != 0 && Blocks.getEncoding(Entries.getHandle(locateEntry(page, index))) == Blocks.BITSET) {
+indexes.set(index);
+}
+}
+return indexes;
+}
+
+/** Returns the address of an entry for writing. Its block may still be shared. */
     long provideEntry(TagKey key) {
         int index = key.provideIndex();
         int pageIndex = index >>> PAGE_BITS;

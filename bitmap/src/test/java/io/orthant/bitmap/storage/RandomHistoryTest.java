@@ -94,7 +94,7 @@ class RandomHistoryTest {
                     oldVersion.release();
                     oldVersion = random.nextBoolean()
                             ? store.getVersion().retain()
-                            : store.getVersion().retainWithoutLargeTags();
+                            : store.getVersion().retainWithoutBitsets();
                     oldModel = model.slice(IdInterval.ALL);
                 }
                 default -> applyBatch();

@@ -132,9 +132,9 @@ final class BackupWorker {
         if (pinned == null) {
             submitTask(nodeId, request, null, execution);
         } else {
-            // Not as bulk work: until the large tags are released, updates copy them.
+            // Not as bulk work: until the bitsets are released, updates copy them.
             environment.workers().execute(Workers.Priority.WRITE, () -> {
-                RangeVersion version = pinned.retainWithoutLargeTags();
+                RangeVersion version = pinned.retainWithoutBitsets();
                 pinned.release();
                 submitTask(nodeId, request, version, execution);
             });

@@ -7,11 +7,14 @@ final class LoadAverage {
     /** Long against the batches in which counts arrive, and short against a latency target of 1 s. */
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(200);
 
-    private int sliceCount;
+    private final int maxSliceCount;
+private int sliceCount;
     private long updateNanos;
     private double average;
 
-    LoadAverage(long now) {
+    /** @param maxSliceCount more slices add no load, since even a single count queues one for each range */
+LoadAverage(int maxSliceCount, long now) {
+this.maxSliceCount = maxSliceCount;
         updateNanos = now;
     }
 
@@ -22,6 +25,7 @@ final class LoadAverage {
     }
 
     double getAverage(long now) {
-        return sliceCount + (average - sliceCount) * StrictMath.exp((double) (updateNanos - now) / WINDOW_NANOS);
+        int load = Math.min(sliceCount, maxSliceCount);
+return load + (average - load) * StrictMath.exp((double) (updateNanos - now) / WINDOW_NANOS);
     }
 }

@@ -54,8 +54,11 @@ public final class Scheduler {
     /** The same for maintenance. Checkpoints must keep up with the updates, and repair must end. */
     private static final double MIN_BACKGROUND_SHARE = 0.1;
 
-    /** A node that takes part in this many counts per second limits bulk work as if each core had a count slice. */
-    private static final double BUSY_COUNTS_PER_SECOND = 100;
+    /** A node that takes part in this many counts per second has a load of at least {@link #MIN_BUSY_LOAD}. */
+private static final double BUSY_COUNTS_PER_SECOND = 100;
+
+/** It leaves bulk work a tenth of the cores. */
+private static final double MIN_BUSY_LOAD = 0.72;
 
     /** What it costs to hand a slice to a worker. */
     private static final long MIN_COST_NANOS = 5_000;
@@ -97,11 +100,11 @@ public final class Scheduler {
     public Scheduler(Platform platform, int coreCount, long heapBytes, MeterRegistry metrics) {
         this.platform = platform;
         long now = platform.getNanoTime();
-        countLoad = new LoadAverage(now);
+        countLoad = new LoadAverage(2 * coreCount, now);
         countsPerSecond = new DecayingSum(SECONDS.toNanos(1), now);
         LongToDoubleFunction ownLoad = nanos -> countLoad.getAverage(nanos) / coreCount;
         LongToDoubleFunction bulkLoad = nanos -> Math.max(
-                ownLoad.applyAsDouble(nanos), Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
+                ownLoad.applyAsDouble(nanos), MIN_BUSY_LOAD * Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
         for (Priority priority : List.of(Priority.INTERACTIVE, Priority.WRITE, Priority.BULK, Priority.BACKGROUND)) {
             CpuBudget budget = switch (priority) {
                 case BULK -> new CpuBudget(coreCount, MIN_BULK_SHARE, bulkLoad, now);

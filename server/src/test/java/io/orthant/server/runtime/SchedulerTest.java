@@ -77,7 +77,7 @@ class SchedulerTest implements Scheduler.Platform {
             runForMillis(4);
         }
 
-        assertThat(bulk).as("2 cores / 16").hasValueBetween(120, 130);
+        assertThat(bulk).as("10% of 2 cores").hasValueBetween(195, 205);
     }
 
     @Test
