@@ -1,5 +1,7 @@
 package io.orthant.client;
 
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +25,10 @@ final class NodeConnections {
     private final Function<Consumer<Connection>, CompletableFuture<Connection>> connector;
     private final Supplier<RuntimeException> timeoutFactory;
     private final Deque<Connection> idleConnections = new ArrayDeque<>();
-    private final Deque<Waiter> waiters = new ArrayDeque<>();
+    
+/** By deadline, so that a short request does not time out behind hundreds of exports. */
+private final Queue<Waiter> waiters = new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
+
     private int connectingCount;
 
     /** @param connector opens a connection that passes itself to the consumer whenever it becomes idle */

@@ -42,7 +42,17 @@ class NodeConnectionsTest {
     }
 
     @Test
-    void failsAllWaitersIfAnAttemptFails() {
+void servesTheEarliestDeadlineFirst() {
+acquireConnections(10);
+CompletableFuture<Connection> urgent = connections.acquireConnection(Duration.ofSeconds(30));
+
+attempts.get(0).complete(connection);
+
+assertThat(urgent).isCompletedWithValue(connection);
+}
+
+@Test
+void failsAllWaitersIfAnAttemptFails() {
         List<CompletableFuture<Connection>> results = acquireConnections(10);
 
         attempts.get(0).completeExceptionally(new ConnectException());
