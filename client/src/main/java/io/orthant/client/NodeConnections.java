@@ -1,12 +1,12 @@
 package io.orthant.client;
 
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,9 +25,10 @@ final class NodeConnections {
     private final Function<Consumer<Connection>, CompletableFuture<Connection>> connector;
     private final Supplier<RuntimeException> timeoutFactory;
     private final Deque<Connection> idleConnections = new ArrayDeque<>();
-    
-/** By deadline, so that a short request does not time out behind hundreds of exports. */
-private final Queue<Waiter> waiters = new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
+
+    /** By deadline, so that a short request does not time out behind hundreds of exports. */
+    private final Queue<Waiter> waiters =
+            new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
 
     private int connectingCount;
 

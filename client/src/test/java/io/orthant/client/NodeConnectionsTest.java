@@ -42,17 +42,17 @@ class NodeConnectionsTest {
     }
 
     @Test
-void servesTheEarliestDeadlineFirst() {
-acquireConnections(10);
-CompletableFuture<Connection> urgent = connections.acquireConnection(Duration.ofSeconds(30));
+    void servesTheEarliestDeadlineFirst() {
+        acquireConnections(10);
+        CompletableFuture<Connection> urgent = connections.acquireConnection(Duration.ofSeconds(30));
 
-attempts.get(0).complete(connection);
+        attempts.get(0).complete(connection);
 
-assertThat(urgent).isCompletedWithValue(connection);
-}
+        assertThat(urgent).isCompletedWithValue(connection);
+    }
 
-@Test
-void failsAllWaitersIfAnAttemptFails() {
+    @Test
+    void failsAllWaitersIfAnAttemptFails() {
         List<CompletableFuture<Connection>> results = acquireConnections(10);
 
         attempts.get(0).completeExceptionally(new ConnectException());

@@ -24,9 +24,13 @@ public final class RangeStore implements AutoCloseable {
 
     private static final long MOVED_BYTES_PER_STEP = 2 << 20;
 
+    /** Sorting this many names into a range's list takes about 0.3 ms. */
+    private static final int MAX_UNSORTED_KEY_COUNT = 256;
+
     private final EvictionClock evictionClock = new EvictionClock();
 
     private long replayBytes;
+    private long sortedKeyMark;
     private int nextMovedPage;
     private long clockMillis;
     private RangeContent content;
@@ -143,6 +147,15 @@ public final class RangeStore implements AutoCloseable {
         editContent(
                 target -> nextMovedPage = target.directory.moveEvacuatedBlocks(nextMovedPage, MOVED_BYTES_PER_STEP));
         return nextMovedPage == 0;
+    }
+
+    /** Returns a task for any thread that sorts the new tag names before a listing has to, or null if they are few. */
+    public @Nullable Runnable takeSortTask() {
+        if (Math.abs(content.keys.addedCount - sortedKeyMark) < MAX_UNSORTED_KEY_COUNT) {
+            return null;
+        }
+        sortedKeyMark = content.keys.addedCount;
+        return content.keys::toArray;
     }
 
     /** Returns what the last checkpoint saved, or null if there was none. */

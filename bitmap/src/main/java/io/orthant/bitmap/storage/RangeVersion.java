@@ -1,12 +1,12 @@
 package io.orthant.bitmap.storage;
 
-import java.util.BitSet;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * without a lock. Reading it after the last release throws {@link IllegalStateException}.
  */
 public final class RangeVersion {
-    
 
     private final RangeContent content;
     private final IdInterval interval;
@@ -68,8 +67,8 @@ public final class RangeVersion {
     public RangeVersion retainWithoutBitsets() {
         RangeContent fork = getContent().fork();
         BitSet bitsetIndexes = fork.directory.findBitsets();
-for (TagKey key : fork.keys.toArray()) {
-if (bitsetIndexes.get(key.getIndex())) {
+        for (TagKey key : fork.keys.toArray()) {
+            if (bitsetIndexes.get(key.getIndex())) {
                 fork.evictTag(key);
             }
         }

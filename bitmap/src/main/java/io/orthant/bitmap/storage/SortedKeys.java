@@ -13,14 +13,19 @@ final class SortedKeys {
 
     private record Added(SortedKeys previous, TagKey key) implements State {}
 
+    /** The calls of {@link #withKey} that led to this set. */
+    final long addedCount;
+
     private volatile State state;
 
     SortedKeys(TagKey[] sortedKeys) {
         state = new Sorted(sortedKeys);
+        addedCount = 0;
     }
 
     private SortedKeys(Added added) {
         state = added;
+        addedCount = added.previous().addedCount + 1;
     }
 
     SortedKeys withKey(TagKey key) {

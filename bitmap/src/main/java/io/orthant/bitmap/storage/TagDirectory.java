@@ -1,9 +1,9 @@
 package io.orthant.bitmap.storage;
 
-import java.util.BitSet;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The entries of a range's tags by key index, in pages that forks share. A page holds one reference to each of its blocks. */
 final class TagDirectory {
@@ -67,18 +67,18 @@ final class TagDirectory {
     }
 
     /** Returns the key indexes of the bitsets, in one sequential scan. */
-BitSet findBitsets() {
-BitSet indexes = new BitSet();
-for (int index = 0; index < pages.length * PAGE_ENTRIES; index++) {
-long page = pages[index >>> PAGE_BITS];
-if (page != 0 && Blocks.getEncoding(Entries.getHandle(locateEntry(page, index))) == Blocks.BITSET) {
-indexes.set(index);
-}
-}
-return indexes;
-}
+    BitSet findBitsets() {
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < pages.length * PAGE_ENTRIES; index++) {
+            long page = pages[index >>> PAGE_BITS];
+            if (page != 0 && Blocks.getEncoding(Entries.getHandle(locateEntry(page, index))) == Blocks.BITSET) {
+                indexes.set(index);
+            }
+        }
+        return indexes;
+    }
 
-/** Returns the address of an entry for writing. Its block may still be shared. */
+    /** Returns the address of an entry for writing. Its block may still be shared. */
     long provideEntry(TagKey key) {
         int index = key.provideIndex();
         int pageIndex = index >>> PAGE_BITS;

@@ -50,6 +50,19 @@ class RangeStoreTest {
     }
 
     @Test
+    void offersOneSortTaskAfterManyNewTags() {
+        assertThat(store.takeSortTask()).isNull();
+        for (int index = 0; index < 300; index++) {
+            apply(store, Kind.ADD, "t" + index, 1);
+        }
+
+        store.takeSortTask().run();
+
+        assertThat(store.takeSortTask()).isNull();
+        assertThat(store.getVersion().listTags("t", null, 1_000)).hasSize(300).isSorted();
+    }
+
+    @Test
     void separatesTagsWithEqualHashes() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         Map<Integer, String> tagsByHash = new HashMap<>();

@@ -4,6 +4,7 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.CompactionPolicy.Urgency;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ final class Checkpointer {
     private final Set<Replica> running = new HashSet<>();
     private final Set<Replica> requested = new LinkedHashSet<>();
     private boolean isCompacting;
+    private boolean isSorting;
     private long nextCompactionNanos;
     private long nextAttemptNanos;
     private long compactedRangeId;
@@ -79,6 +81,21 @@ final class Checkpointer {
         }
         releaseOldLogFile();
         startCompaction();
+        sortTagNames();
+    }
+
+    private void sortTagNames() {
+        for (Replica replica : host.getReplicas()) {
+            RangeStore store = isSorting ? null : replica.getApplier().findIdleStore();
+            Runnable task = store == null ? null : store.takeSortTask();
+            if (task != null) {
+                isSorting = true;
+                environment.workers().execute(Priority.BACKGROUND, () -> {
+                    task.run();
+                    environment.loop().execute(() -> isSorting = false);
+                });
+            }
+        }
     }
 
     private void trimLogs() {

@@ -8,13 +8,13 @@ final class LoadAverage {
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(200);
 
     private final int maxSliceCount;
-private int sliceCount;
+    private int sliceCount;
     private long updateNanos;
     private double average;
 
     /** @param maxSliceCount more slices add no load, since even a single count queues one for each range */
-LoadAverage(int maxSliceCount, long now) {
-this.maxSliceCount = maxSliceCount;
+    LoadAverage(int maxSliceCount, long now) {
+        this.maxSliceCount = maxSliceCount;
         updateNanos = now;
     }
 
@@ -26,6 +26,6 @@ this.maxSliceCount = maxSliceCount;
 
     double getAverage(long now) {
         int load = Math.min(sliceCount, maxSliceCount);
-return load + (average - load) * StrictMath.exp((double) (updateNanos - now) / WINDOW_NANOS);
+        return load + (average - load) * StrictMath.exp((double) (updateNanos - now) / WINDOW_NANOS);
     }
 }

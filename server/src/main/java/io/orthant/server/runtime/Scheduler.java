@@ -55,10 +55,10 @@ public final class Scheduler {
     private static final double MIN_BACKGROUND_SHARE = 0.1;
 
     /** A node that takes part in this many counts per second has a load of at least {@link #MIN_BUSY_LOAD}. */
-private static final double BUSY_COUNTS_PER_SECOND = 100;
+    private static final double BUSY_COUNTS_PER_SECOND = 100;
 
-/** It leaves bulk work a tenth of the cores. */
-private static final double MIN_BUSY_LOAD = 0.72;
+    /** It leaves bulk work a tenth of the cores. */
+    private static final double MIN_BUSY_LOAD = 0.72;
 
     /** What it costs to hand a slice to a worker. */
     private static final long MIN_COST_NANOS = 5_000;
@@ -104,7 +104,8 @@ private static final double MIN_BUSY_LOAD = 0.72;
         countsPerSecond = new DecayingSum(SECONDS.toNanos(1), now);
         LongToDoubleFunction ownLoad = nanos -> countLoad.getAverage(nanos) / coreCount;
         LongToDoubleFunction bulkLoad = nanos -> Math.max(
-                ownLoad.applyAsDouble(nanos), MIN_BUSY_LOAD * Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
+                ownLoad.applyAsDouble(nanos),
+                MIN_BUSY_LOAD * Math.min(1, countsPerSecond.getSum(nanos) / BUSY_COUNTS_PER_SECOND));
         for (Priority priority : List.of(Priority.INTERACTIVE, Priority.WRITE, Priority.BULK, Priority.BACKGROUND)) {
             CpuBudget budget = switch (priority) {
                 case BULK -> new CpuBudget(coreCount, MIN_BULK_SHARE, bulkLoad, now);

@@ -66,7 +66,7 @@ public final class QueryCoordinator {
     private static final long HEAP_BYTES_PER_LARGE_RESULT = 128L << 20;
 
     /** What the start of an export costs outside the workers: HTTP, the audit log and a round on the event loop. */
-    private static final long EXPORT_START_NANOS = 3_000_000;
+    private static final long EXPORT_START_NANOS = 2_000_000;
 
     /** The same for each further node that it asks, which usually needs a new connection. */
     private static final long REMOTE_COST_NANOS = 250_000;

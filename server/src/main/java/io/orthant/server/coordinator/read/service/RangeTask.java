@@ -8,6 +8,7 @@ import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.ReadView;
 import io.orthant.server.replica.ViewLease;
+import io.orthant.server.runtime.SlicedThread;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeTask extends EvaluationTask {
     /** The jobs of a task all end with it. In an overload, longer tasks would let all of them time out. */
     private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** A task that has run this long is charged twice, since updates copy the version that it holds. */
+    private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final WorkerLoad load;
     private final LocalReplica replica;
@@ -79,6 +83,9 @@ final class RangeTask extends EvaluationTask {
         earlierSliceNanos += sliceNanos;
 
         replica.recordEvaluation(sliceNanos);
+        if (earlierSliceNanos > LONG_TASK_NANOS) {
+            SlicedThread.chargeTime(sliceNanos);
+        }
         return hasEnded;
     }
 
