@@ -150,8 +150,8 @@ nodes has changed. `DirectoryDisk` and `PrivateFiles` agree with `fsync(2)` and 
 ## Fourth review
 
 A model that had written none of the code read the product at 5ccc67b, for the changes since 9f7d320: native memory, storage, dictionaries, segment
-files, the evaluator, replicas, the staged commit, retention, tokens, backups, both coordinators, the placement policies and the Kafka consumer. It did not
-read the scheduler, the codec, the Parquet and directory readers, the controller's other classes, or most of Raft and of the console.
+files, the evaluator, replicas, the staged commit, retention, tokens, backups, both coordinators, the placement policies and the Kafka consumer. It then read the scheduler's and the codec's main classes, the Parquet and directory readers, and the product changes through 829029f. It did not
+read the controller's other classes, or most of Raft and of the console.
 
 *Failed before* means that the test was run on the old code.
 
@@ -183,9 +183,13 @@ The review read `PinTable` and `Round`, and missed that the pins of hedged evalu
 | Imbalance of a first load, from 1.15 to 1.4 | The measure changed from led to stored bytes, and one node in two groups hid all others | `LeadershipPolicyTest` holds the leaders of 198 and 200 nodes, and the stored bytes of 198, to 1.15. The mean is that of the leaders, since two thirds of the nodes lead nothing |
 | Four tests of leader balance removed | Two tested what groups abandon on purpose or had a replacement. The other two covered rules that still exist: overlapping groups get different leaders, and a node leads only once it accepts leadership and is in sync | Both rules are in `LeadershipPolicyTest`. Leaderships no longer move gradually, or return to a restarted node |
 | `NodeScoresTest`, from 30 to 60 rounds | A regression: a slow node was avoided after 0.6 s instead of 0.3 s | 30 rounds again, with a window of 150 ms instead of 300 |
+| Groups on 10 to 23 nodes, three times as many | Intended | Unchanged |
+| Copies by a new controller on 10 to 23 nodes, from 0 to 3 | A small regression: groups are not stored, so an election can move one range | Unchanged |
 
 ### Left
 
+- Regrouping copies more than balance needs. In `ModelCluster` with 720 replicas, a 24th node causes 307 copies, although its share is 30. A death
+  causes 168 to 200 among 9 nodes, which hold 80 each, and 163 to 212 among 10.
 - An export to a pipe or a callback still fails if a tag is saved after its first part: 4 runs of 8 with saves back to back.
 - `Evaluator.getForCurrentThread` returns one shared instance, and `DeltaBudget` and `getDeltaBytes` are named after a structure that is gone.
 - An interrupt of a thread that reads a segment file would close it for all readers, and count as damage. Nothing interrupts those threads.
