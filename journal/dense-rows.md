@@ -75,7 +75,7 @@ Each variant includes the ones above it. They ran side by side, twice, at load a
 
 ## Open
 
-- The benchmark has not run with 2^26 users. [The other profiles](../docs/performance.md#storage-and-other-data-shapes) ran only on one thread.
+- The benchmark has not run with 2^26 users. [The other profiles](earlier-measurements.md#storage-and-other-data-shapes) ran only on one thread.
 - A first load of 2^21 hashed IDs held 715 and 1,104 MB in two runs, for 242 MB of blocks. In the first, that fell to 275 MB within two minutes.
 - `orthant bench --exports` and `--bulk` use Roaring bitmaps, so they do not work with `--ids string`.
 - The simulator has one scripted scenario per kind of ID, and one for colliding strings. Its random runs use only listed integers.

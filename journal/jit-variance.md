@@ -17,3 +17,14 @@ of the start-up. This explanation fits the log; the inlining decision itself was
 | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation`, to rule out deoptimization | The cluster saturated at 693 counts/s |
 
 **Wrong guess.** The late recompilations of `scatter` in the log were those of an overload with the same name.
+
+## A trap that never recompiles
+
+**Problem.** In a profile of `local` on an overloaded machine, one JVM of nine spent 0.2 to 1.1 cores in `UncommonTrapBlob` under `TagWriter.editTag`,
+for the last 110 s of the run. On `compact`, one of 12 did the same under `TagEditor.copyBlock` for a whole first load.
+
+**Probable cause.** C2 sums the decompilations of all methods that it inlines. From half of `PerMethodRecompilationCutoff` on, it emits traps whose action is
+"none" (`Compile::too_many_recompiles`). A branch that is first taken later then deoptimizes its frame every time. The trap's action was not logged.
+
+**Decision.** Both recompilation cutoffs are unlimited. The 15 JVMs of five later runs had at most 0.2 s of traps per run. That is weak evidence for an event
+that hit one JVM in ten, and it was not reproduced on purpose.

@@ -102,7 +102,7 @@ users converted to identical exports.
 
 **Start.** One node with 5.3 GB of files served after 10.0, 9.8 and 10.0 s, with 6.5 GB resident. It had 32 cores and a warm page cache.
 
-**More data than memory.** [The figures](../docs/performance.md#more-data-than-memory) are for a budget of a quarter of the data. With an eighth,
+**More data than memory.** [The figures](earlier-measurements.md#more-data-than-memory) are for a budget of a quarter of the data. With an eighth,
 7% of 100 counts/s timed out. Loading tags took 39% of the profile, and the node evicted 6.8 GB in a minute. A listing with sizes
 holds its version, so evictions free nothing until it ends, and it empties the cache. Storing each cold tag's size would not help, since it takes edits without being read.
 

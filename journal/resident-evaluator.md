@@ -68,6 +68,8 @@ The last row was a wrong guess. A profile put 28% in the comparison with tails, 
 
 ## What remains
 
+[flat-scans.md](flat-scans.md) continues from here.
+
 Three sparse tags now tie with RoaringBitmap, and are 15% slower than CRoaring. `AT_LEAST(50, t*)` takes 4.7 ns per pair, since a sparse row ripples through
 the digits one by one; a byte per counter was not tried. Finding the rows of an ID interval, and mapping up to 262,144 rows to IDs, cannot pause.
 
