@@ -60,7 +60,6 @@ final class CheckpointJob {
             Replica replica,
             RangeState state,
             boolean forcesCompaction,
-            boolean defersCompaction,
             Consumer<Result> callback) {
         this.environment = environment;
         this.segmentFiles = segmentFiles;
@@ -78,8 +77,7 @@ final class CheckpointJob {
         } else {
             retainedCount = CompactionPolicy.countRetainedFiles(
                     oldFiles.stream().mapToLong(SegmentFile::getByteCount).toArray(),
-                    replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()),
- defersCompaction);
+                    replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()));
         }
         boolean isPurging = retainedCount == 0
                 && !isUrgent
@@ -93,10 +91,6 @@ final class CheckpointJob {
         checkpoint.getVersion().retain();
         fileName = segmentFiles.createName(replica.getRangeId());
         startNanos = environment.loop().getNanoTime();
-    }
-
-    boolean writesBaseFile() {
-        return retainedCount == 0;
     }
 
     void start() {
