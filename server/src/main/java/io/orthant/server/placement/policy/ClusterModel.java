@@ -24,6 +24,9 @@ public final class ClusterModel {
 
     private static final int MIN_CLUSTER_SLOTS = 64;
 
+    /** Eight moves of large ranges. See journal/zone-loss.md. */
+    private static final int MIN_REPAIR_SLOTS = 128;
+
     /** Applying this many pairs per second takes a few percent of a core; below it, write load hardly matters. */
     static final double SIGNIFICANT_WRITE_RATE = 50_000;
 
@@ -115,13 +118,15 @@ public final class ClusterModel {
         return Math.max(SIGNIFICANT_WRITE_RATE, totalWriteRate * MAX_REPLICAS / getActiveNodeCount());
     }
 
-    /** Without a zone, every count needs both remaining replicas of every range, so a node takes half as many moves. */
+    /** Without a zone, every count needs both remaining replicas of every range, so a node receives half as many moves. */
     boolean hasMoveSlots(NodeModel node, RangeModel range) {
         return hasSlots(node, range, isZoneLost ? MOVE_SLOTS_PER_NODE / 2 : MOVE_SLOTS_PER_NODE);
     }
 
+    /** A leader keeps all its slots without a zone too: it sends every range of its group, and sending costs little. */
     boolean hasRepairSlots(RangeModel range) {
-        return usedClusterSlots < getClusterSlots() && hasMoveSlots(range.leader, range);
+        return usedClusterSlots < Math.max(MIN_REPAIR_SLOTS, getClusterSlots())
+                && hasSlots(range.leader, range, MOVE_SLOTS_PER_NODE);
     }
 
     /** Balancing is never urgent, so it takes half of the slots, and leaves the others to repair. */

@@ -61,6 +61,17 @@ class RepairPolicyTest {
     }
 
     @Test
+    void fiveLeadersRepairMoreThanFiveRangesOfALostZoneAtOnce() {
+        ModelCluster cluster = new ModelCluster().addNodes(15, 3).loadRanges(60, 0, 1);
+        cluster.runUntilStable(ModelCluster::planAll);
+        List.copyOf(cluster.nodes.keySet()).stream()
+                .filter(nodeId -> cluster.getZone(nodeId).equals("z2"))
+                .forEach(nodeId -> cluster.setCondition(nodeId, Condition.DEAD));
+
+        assertThat(cluster.runRound(RepairPolicy::planRepairs)).hasSizeBetween(6, 8);
+    }
+
+    @Test
     void finishesInterruptedMoves() {
         ModelCluster cluster = new ModelCluster().addNodes(4, 0);
         cluster.addRange(0, "n0", "n1", "n2", "n3").laggingNodeIds = Set.of("n1");
