@@ -114,12 +114,13 @@ final class SnapshotSender {
         });
     }
 
-    /** Releases {@code file}. Returns null if it is damaged. */
+    /**
+     * Releases {@code file}. Returns null if it is damaged. Only the receiver's budget is charged for the bytes: a leader's is the
+     * smallest of its group, and would bound the repair of all its ranges.
+     */
     private byte @Nullable [] readChunk(SegmentFile file, long offset) {
         try {
-            byte[] bytes = file.readBytes(offset, CHUNK_BYTES);
-            SlicedThread.chargeBytes(bytes.length);
-            return bytes;
+            return file.readBytes(offset, CHUNK_BYTES);
         } catch (CorruptSegmentException e) {
             segmentFiles.reportDamage(e);
             return null;
