@@ -96,6 +96,11 @@ public final class SplitPolicy {
         return splits;
     }
 
+    /** Returns whether {@code split} only improves the balance, and is of a range large enough for counts to notice. */
+    public boolean isDeferrable(Split split, long storedBytes) {
+        return split.reason() == SplitReason.SIZE && storedBytes >= MIN_SPLIT_BYTES && storedBytes <= rangeBytes;
+    }
+
     private @Nullable SplitReason findSizeReason(RangeModel range, int nodeCount) {
         if (range.facts.storedBytes() > rangeBytes) {
             return SplitReason.SIZE;
