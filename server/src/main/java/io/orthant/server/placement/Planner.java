@@ -1,6 +1,5 @@
 package io.orthant.server.placement;
 
-import java.util.HashSet;
 import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.placement.policy.ClusterModel;
 import io.orthant.server.placement.policy.FirstPlacementPolicy;
@@ -86,7 +85,8 @@ final class Planner {
             boolean isSplitting = roundCount - lastSplitRound < QUIET_ROUNDS_AFTER_SPLIT
                     && roundCount - lastBalancingRound < MAX_ROUNDS_WITHOUT_BALANCING;
             if (roundCount++ % ROUNDS_PER_SPLIT_ROUND == 0) {
-requestSplits(splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete));
+List<SplitPolicy.Split> splits = splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete);
+splitPolicy.paceSplits(model, splits, roundCount / ROUNDS_PER_SPLIT_ROUND).forEach(this::requestSplit);
             } else if (!isIncomplete && !isSplitting) {
                 lastBalancingRound = roundCount;
                 LeadershipPolicy.planTransfers(model);
@@ -119,22 +119,11 @@ requestSplits(splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomple
                 || totalBytes > FAST_GROWTH_FACTOR * recentTotalBytes.remove();
     }
 
-    /** After a first load, nearly all ranges qualify at once. So a leader starts only one deferrable split per round. */
-    private void requestSplits(List<SplitPolicy.Split> splits) {
-        Set<String> busyLeaderNodeIds = new HashSet<>();
-        for (int index = 0; index < splits.size(); index++) {
-            // The rotation keeps a range without a split point from blocking the others.
-            SplitPolicy.Split split = splits.get(Math.floorMod(index + roundCount / ROUNDS_PER_SPLIT_ROUND, splits.size()));
-            TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(split.rangeId()));
-            if (range != null
-                    && (!splitPolicy.isDeferrable(split, range.info.load().storedBytes())
-                            || busyLeaderNodeIds.add(range.getLeaderNodeId()))) {
-                requestSplit(split, range);
-            }
+    private void requestSplit(SplitPolicy.Split split) {
+        TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(split.rangeId()));
+        if (range == null) {
+            return;
         }
-    }
-
-    private void requestSplit(SplitPolicy.Split split, TrackedRange range) {
         if (range.info.descriptor().interval().getToId() == null && split.reason() != SplitReason.SIZE) {
             splittingTailRangeId = split.rangeId();
         }

@@ -1,5 +1,9 @@
 package io.orthant.server.placement.policy;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -96,9 +100,27 @@ public final class SplitPolicy {
         return splits;
     }
 
-    /** Returns whether {@code split} only improves the balance, and is of a range large enough for counts to notice. */
-    public boolean isDeferrable(Split split, long storedBytes) {
-        return split.reason() == SplitReason.SIZE && storedBytes >= MIN_SPLIT_BYTES && storedBytes <= rangeBytes;
+    /**
+     * Of the splits of large ranges that only improve the balance, keeps one per leader. After a first load, nearly all ranges
+     * qualify at once. A rising {@code turn} keeps a range without a split point from blocking the others.
+     */
+    public List<Split> paceSplits(ClusterModel model, List<Split> splits, long turn) {
+        Map<Long, NodeModel> leadersOfPacedRanges = new HashMap<>();
+        for (RangeModel range : model.ranges) {
+            if (range.facts.storedBytes() >= MIN_SPLIT_BYTES && range.facts.storedBytes() <= rangeBytes) {
+                leadersOfPacedRanges.put(range.facts.rangeId(), range.leader);
+            }
+        }
+        Set<NodeModel> busyLeaders = new HashSet<>();
+        List<Split> selected = new ArrayList<>();
+        for (int index = 0; index < splits.size(); index++) {
+            Split split = splits.get(Math.floorMod(index + turn, splits.size()));
+            NodeModel leader = leadersOfPacedRanges.get(split.rangeId());
+            if (split.reason() != SplitReason.SIZE || leader == null || busyLeaders.add(leader)) {
+                selected.add(split);
+            }
+        }
+        return selected;
     }
 
     private @Nullable SplitReason findSizeReason(RangeModel range, int nodeCount) {

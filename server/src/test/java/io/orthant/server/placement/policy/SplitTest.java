@@ -2,6 +2,7 @@ package io.orthant.server.placement.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.policy.SplitPolicy.Split;
 import java.util.Arrays;
@@ -40,6 +41,20 @@ class SplitTest {
 
         assertThat(POLICY.planSplits(cluster.createModel(), true))
                 .containsExactly(new Split(7, SplitReason.SIZE), new Split(99, SplitReason.TAIL));
+    }
+
+    @Test
+    void leaderStartsOneBalancingSplitPerTurnButEveryRequiredOne() {
+        ModelCluster cluster = createCluster(4, 50 << 20);
+        cluster.ranges.get(2).bytes = RANGE_BYTES + 1;
+        List<Split> splits = List.of(
+                new Split(0, SplitReason.SIZE),
+                new Split(1, SplitReason.SIZE),
+                new Split(2, SplitReason.SIZE),
+                new Split(3, SplitReason.WRITES));
+
+        assertThat(POLICY.paceSplits(cluster.createModel(), splits, 0)).extracting(Split::rangeId).containsExactly(0L, 2L, 3L);
+        assertThat(POLICY.paceSplits(cluster.createModel(), splits, 1)).extracting(Split::rangeId).containsExactly(1L, 2L, 3L);
     }
 
     @Test
