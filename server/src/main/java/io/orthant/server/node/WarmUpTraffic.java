@@ -29,7 +29,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** The requests of {@link WarmUp}. They are small and many, since the JVM compiles a method after a number of calls. */
 final class WarmUpTraffic {
     private static final int USER_COUNT = 1 << 18;
-    private static final int RANGE_COUNT = 4;
     private static final int TAG_COUNT = 200;
     private static final int UPDATES_PER_REQUEST = 50;
 
@@ -70,9 +69,7 @@ final class WarmUpTraffic {
     /** Founds and loads the cluster, and then sends {@code roundCount} rounds of every kind of request. */
     void sendRequests(int nodeCount, int roundCount) {
         client.getAdmin().initialize(nodeCount);
-        for (int index = 1; index < RANGE_COUNT; index++) {
-            client.getAdmin().split((long) USER_COUNT / RANGE_COUNT * index);
-        }
+        client.getAdmin().split(USER_COUNT / 2);
         importBundle("t", 1);
         List<CompletableFuture<?>> senders = new ArrayList<>();
         for (int index = 0; index < COUNT_THREAD_COUNT; index++) {
@@ -84,6 +81,9 @@ final class WarmUpTraffic {
         }
         senders.add(startSender(this::readInBulk, Math.ceilDiv(roundCount, ROUNDS_PER_BULK_OPERATION)));
         senders.add(startSender(this::writeInBulk, Math.ceilDiv(roundCount, ROUNDS_PER_BULK_OPERATION)));
+        // Splits of loaded ranges follow every first load, and cause checkpoints and compactions.
+        client.getAdmin().split(USER_COUNT / 4);
+        client.getAdmin().split(USER_COUNT / 4 * 3);
         senders.forEach(CompletableFuture::join);
     }
 
