@@ -91,6 +91,9 @@ final class WarmUp implements AutoCloseable {
         try {
             // An operator would take the log lines of the temporary nodes for events of the real cluster.
             operationCount = MutedThreads.callMuted("warm-up", () -> runCluster(roundCount));
+            if (endOfWork.join()) {
+                ThreadPriority.deferOptimizingCompiler();
+            }
             LOG.info(
                     "{} after {} ms and {} operations",
                     endOfWork.join() ? "Warmed up" : "Abandoned the warm-up",
