@@ -101,22 +101,23 @@ public final class SplitPolicy {
     }
 
     /**
-     * Of the splits of large ranges that only improve the balance, keeps one per leader. After a first load, nearly all ranges
+     * Of the splits of large ranges that only improve the balance, keeps one per node. After a first load, nearly all ranges
      * qualify at once. A rising {@code turn} keeps a range without a split point from blocking the others.
      */
     public List<Split> paceSplits(ClusterModel model, List<Split> splits, long turn) {
-        Map<Long, NodeModel> leadersOfPacedRanges = new HashMap<>();
+        Map<Long, List<NodeModel>> votersOfPacedRanges = new HashMap<>();
         for (RangeModel range : model.ranges) {
             if (range.facts.storedBytes() >= MIN_SPLIT_BYTES && range.facts.storedBytes() <= rangeBytes) {
-                leadersOfPacedRanges.put(range.facts.rangeId(), range.leader);
+                votersOfPacedRanges.put(range.facts.rangeId(), range.voters);
             }
         }
-        Set<NodeModel> busyLeaders = new HashSet<>();
+        Set<NodeModel> busyNodes = new HashSet<>();
         List<Split> selected = new ArrayList<>();
         for (int index = 0; index < splits.size(); index++) {
             Split split = splits.get(Math.floorMod(index + turn, splits.size()));
-            NodeModel leader = leadersOfPacedRanges.get(split.rangeId());
-            if (split.reason() != SplitReason.SIZE || leader == null || busyLeaders.add(leader)) {
+            List<NodeModel> voters = split.reason() == SplitReason.SIZE ? votersOfPacedRanges.getOrDefault(split.rangeId(), List.of()) : List.of();
+            if (voters.stream().noneMatch(busyNodes::contains)) {
+                busyNodes.addAll(voters);
                 selected.add(split);
             }
         }

@@ -44,7 +44,7 @@ class SplitTest {
     }
 
     @Test
-    void leaderStartsOneBalancingSplitPerTurnButEveryRequiredOne() {
+    void nodeGetsOneBalancingSplitPerTurnButEveryRequiredOne() {
         ModelCluster cluster = createCluster(4, 50 << 20);
         cluster.ranges.get(2).bytes = RANGE_BYTES + 1;
         List<Split> splits = List.of(
