@@ -108,16 +108,14 @@ final class SnapshotSender {
         long nowNanos = environment.loop().getNanoTime();
         pins.replaceAll((_, other) -> other.usedNanos() == pin.usedNanos() ? new Pin(other.file(), nowNanos) : other);
         pin.file().retain();
-        environment.workers().execute(Priority.BACKGROUND, () -> {
+        // The receiver's budget paces the requests. The leader's is the smallest of its group, and would bound the repair.
+        environment.workers().execute(Priority.WRITE, () -> {
             byte[] bytes = readChunk(pin.file(), offset);
             environment.loop().execute(() -> sendChunk(nodeId, request, bytes));
         });
     }
 
-    /**
-     * Releases {@code file}. Returns null if it is damaged. Only the receiver's budget is charged for the bytes: a leader's is the
-     * smallest of its group, and would bound the repair of all its ranges.
-     */
+    /** Releases {@code file}. Returns null if it is damaged. */
     private byte @Nullable [] readChunk(SegmentFile file, long offset) {
         try {
             return file.readBytes(offset, CHUNK_BYTES);
