@@ -85,8 +85,10 @@ final class Planner {
             boolean isSplitting = roundCount - lastSplitRound < QUIET_ROUNDS_AFTER_SPLIT
                     && roundCount - lastBalancingRound < MAX_ROUNDS_WITHOUT_BALANCING;
             if (roundCount++ % ROUNDS_PER_SPLIT_ROUND == 0) {
-List<SplitPolicy.Split> splits = splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete);
-splitPolicy.paceSplits(model, splits, roundCount / ROUNDS_PER_SPLIT_ROUND).forEach(this::requestSplit);
+                List<SplitPolicy.Split> splits = splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete);
+                splitPolicy
+                        .paceSplits(model, splits, roundCount / ROUNDS_PER_SPLIT_ROUND)
+                        .forEach(this::requestSplit);
             } else if (!isIncomplete && !isSplitting) {
                 lastBalancingRound = roundCount;
                 LeadershipPolicy.planTransfers(model);

@@ -72,7 +72,7 @@ final class CheckpointJob {
         isUrgent = !persistence.isDurable();
         if (forcesCompaction) {
             retainedCount = 0;
-        } else if (isUrgent || (hasLearner(image) && oldFiles.size() <= CompactionPolicy.MAX_DELTA_FILE_COUNT)) {
+        } else if (isUrgent) {
             retainedCount = oldFiles.size();
         } else {
             retainedCount = CompactionPolicy.countRetainedFiles(
@@ -91,11 +91,6 @@ final class CheckpointJob {
         checkpoint.getVersion().retain();
         fileName = segmentFiles.createName(replica.getRangeId());
         startNanos = environment.loop().getNanoTime();
-    }
-
-    /** A learner waits for this image, so a compaction would delay the move. */
-    private static boolean hasLearner(RangeImage image) {
-        return image.descriptor().configuration().members().stream().anyMatch(member -> !member.isVoter());
     }
 
     void start() {

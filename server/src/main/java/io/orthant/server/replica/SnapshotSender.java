@@ -8,7 +8,6 @@ import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.SlicedThread;
 import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.transport.Transport;
 import java.util.Collection;
@@ -108,7 +107,8 @@ final class SnapshotSender {
         long nowNanos = environment.loop().getNanoTime();
         pins.replaceAll((_, other) -> other.usedNanos() == pin.usedNanos() ? new Pin(other.file(), nowNanos) : other);
         pin.file().retain();
-        // The receiver's budget paces the requests. The leader's is the smallest of its group, and would bound the repair.
+        // The receiver's budget paces the requests. The leader's is the smallest of its group, and would bound the
+        // repair.
         environment.workers().execute(Priority.WRITE, () -> {
             byte[] bytes = readChunk(pin.file(), offset);
             environment.loop().execute(() -> sendChunk(nodeId, request, bytes));

@@ -1,13 +1,13 @@
 package io.orthant.server.placement.policy;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,9 @@ public final class SplitPolicy {
         List<Split> selected = new ArrayList<>();
         for (int index = 0; index < splits.size(); index++) {
             Split split = splits.get(Math.floorMod(index + turn, splits.size()));
-            List<NodeModel> voters = split.reason() == SplitReason.SIZE ? votersOfPacedRanges.getOrDefault(split.rangeId(), List.of()) : List.of();
+            List<NodeModel> voters = split.reason() == SplitReason.SIZE
+                    ? votersOfPacedRanges.getOrDefault(split.rangeId(), List.of())
+                    : List.of();
             if (voters.stream().noneMatch(busyNodes::contains)) {
                 busyNodes.addAll(voters);
                 selected.add(split);

@@ -2,10 +2,10 @@ package io.orthant.server.placement.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.policy.SplitPolicy.Split;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -53,8 +53,12 @@ class SplitTest {
                 new Split(2, SplitReason.SIZE),
                 new Split(3, SplitReason.WRITES));
 
-        assertThat(POLICY.paceSplits(cluster.createModel(), splits, 0)).extracting(Split::rangeId).containsExactly(0L, 2L, 3L);
-        assertThat(POLICY.paceSplits(cluster.createModel(), splits, 1)).extracting(Split::rangeId).containsExactly(1L, 2L, 3L);
+        assertThat(POLICY.paceSplits(cluster.createModel(), splits, 0))
+                .extracting(Split::rangeId)
+                .containsExactly(0L, 2L, 3L);
+        assertThat(POLICY.paceSplits(cluster.createModel(), splits, 1))
+                .extracting(Split::rangeId)
+                .containsExactly(1L, 2L, 3L);
     }
 
     @Test
