@@ -183,7 +183,51 @@ With TLS, six bursts each, in this order. The C loop ran at 1.3 to 1.4 values pe
 A review found that a burst also went to a node whose workers were known to be slow: 154 to 208 ms in the simulator, instead of 7 to 12. A node that loses
 hedges in a row is now avoided in bursts too.
 
-## What is left
+### What was left
 
 On the busy host, a burst and the 70 other counts that the gate lets through take 3.0 CPU-seconds. Evaluation gets 25.5 vCPUs, which makes 118 ms. The slowest
 node ends about 25 ms after the mean, because it has eight ranges instead of seven, or slower vCPUs. It cannot use the vCPUs of the nodes that have finished.
+
+## Fourth round: without the gate
+
+Commit 930ab15 had a burst p99 of 529 ms on `local`, against the release's 180 on another machine. This round used the quarter of `local` of
+[overload.md](overload.md#method).
+
+**It was no regression.** In three alternating runs on one machine, with four bursts each, the median p99 was 131 ms (99 to 237) for the release and 121 (84 to 320) for the
+code with the gate. The slowest bursts of this round, up to 1.7 s, came while the host withheld one or two of the eight vCPUs. The goal of half the release's time is missed: 300 counts
+take about 0.4 CPU-seconds, which is 70 ms on the cores that updates and HTTP leave.
+
+### Options
+
+A burst every 2 s, with the rule switched between bursts. *Depth k* starts a batch when it exceeds `1/k` of the queries in flight. Cells give the median p99 in ms of 6 to 26
+bursts, and in brackets that of the gate in the same run.
+
+| Rule | Commit | 3 nodes | 6 nodes |
+|---|---|---|---|
+| Depth 2, 4, 8 | 0be9ec4 | 120, 111, 112 (93) | 165, 165, 174 (147) |
+| A pause of half or a quarter of the oldest batch's age | 0be9ec4 | 111, 113 (94) | 158, 162 (129) |
+| The quarter, and queries that arrive 32 ms after the oldest batch are held | 0be9ec4 | 101 (103) | 154 (124) |
+| Depth 2 and 4, but earlier queries wait at most 4 ms | d44e99a | 91, 101 (87) | 144, 131 (117) |
+| Depth 2, with the 32 ms counted from the start of the backlog | 58a5405 | 90 (83) | 146 (132), 142 (120) |
+| **The same, and a burst spreads over all voters and suspends hedging** | 58a5405 | 83 (83) | 148 (132), 118 (120) |
+
+In the first four rows a rule always had the same positions in a scenario, which may bias it. The last two rotated.
+
+I had expected one clause to suffice. It was 12 to 29% slower than the gate: the last queries of a burst wait for a batch that never fills. With a pause instead, later counts probably join its
+passes. So `Batcher` keeps the gate's 32 ms, 4 ms and 200 ms, and loses its moving average, its periodic timer and the batch slots (d2f7fff).
+
+In that commit any backlog of ten suspended hedging, which raised the simulated p99 beside slow nodes from 96 to 141 ms. Since c33f9c7 it takes 24 queries within 32 ms.
+
+### Result
+
+With a burst every 5 s on three machines, the median p99 of 27 bursts was 95 ms, against 94 with the gate, and 95 with 64 ms instead of 32. The first two bursts after a start took
+about 165 ms. The gain is under steady load, here on nine simulated nodes, with changes of the evaluators' choice in between:
+
+| Scenario | Count p99 before, after | Messages per second before, after |
+|---|---|---|
+| 1,000 counts/s | 37, 38 | 14,338, 13,245 |
+| 4,000 counts/s | 68, 61 | 28,335, 23,275 |
+| Slow nodes | 96, 72 | 24,180, 18,792 |
+| Bursts | 77, 68 | 3,544, 3,603 |
+
+The pacing of roots and aggregators stays, since it was tuned on 200 machines and this round had none.

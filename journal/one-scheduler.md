@@ -12,7 +12,7 @@ counts fail. A pacer slowed exports and imports, but not wide queries, backups o
 | Two `QueryScheduler`s with an account per request | `Scheduler`, with turns per client and then per request |
 | `WorkerPinning` | Nothing |
 
-`BurstGate` remains. It decides which queries share a batch, which a scheduler on the evaluating node cannot do.
+`BurstGate` was [replaced later](bursts.md#fourth-round-without-the-gate), and so was the [window per client](overload.md).
 
 ## Two designs
 
