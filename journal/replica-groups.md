@@ -17,7 +17,7 @@ groups overlap, where a new controller cannot know a group that holds no range, 
 | The coordinator's cells were read from the routes (commit c9851e1), and repair chose targets in any cell | The loss of a zone, below | Cells follow from the member list again, and both groups and repair prefer their cell |
 | Ranking the cell above shared ranges paired the wrong nodes after a zone's return: 1,816 copies, against the minimum of 1,600 | The model | The cell only breaks ties |
 
-Not built: creating a range directly on its group, which needs a split that changes members. Not measured: each node in two or three groups, and
+Not built: creating a range directly on its group, which needs a split that changes members. Not measured:
 regrouping on real machines. In the model, 800 scattered ranges on 200 nodes regroup with under 1,800 copies of 2,400 replicas.
 
 ## The first load
@@ -55,7 +55,7 @@ I first blamed shared leadership, which makes followers evaluate, and then the s
 core, with half of that in `Round.planFrames` and a quarter in applying updates. A round costs time per range, 12 entry nodes hardly batch, and a late round plans its gaps again every
 10 ms, which makes further rounds late. So a cluster of over 200 ranges now uses the tree. At 100 counts/s that costs 12 ms at p50: 32 against 19 to 20.
 
-Open: a group of slow machines limits the cluster, since placement takes all nodes for equal. The backlog after a load is unexplained.
+[compact-profile.md](compact-profile.md) continues this, with each node in three groups.
 Loading the replicas at a restart took 30 to 49 s.
 
 ## `full`
