@@ -23,4 +23,4 @@ Three nodes on a shared machine, six ranges. One client counts and one updates a
 | Count | 14, 17 and 14 ms | 14, 5 and 15 ms |
 
 Evaluations are not handed over: in this test, retries already hid the stop from counts. Stalls of counts for up to 2.8 s were seen
-earlier in whole rolling restarts. The stop alone did not reproduce them; the cold start that follows is the untested suspect.
+earlier in whole rolling restarts. The stop alone did not reproduce them; [warm-start.md](warm-start.md) has the causes.

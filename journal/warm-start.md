@@ -3,23 +3,78 @@
 ## Problem
 
 A new process interprets its code, and compiles it on the cores that counts need. A rolling restart took the count p99 from 30 ms to 1.2 s, and
-small machines needed a ramp of minutes. The benchmark hid this, since its warm-up rehearsed bursts and exports. The evaluator's and the HTTP server's
-warm-ups ran beside the first requests. The latter used stub handlers, and neither reached the coordinators, the log, the transport or TLS.
+small machines needed a ramp of minutes. The first remedy ran three temporary nodes inside the process for 8 s. On two cores that held about
+400 requests: dozens of threads in slow code left the optimizing compiler (C2) 0.2 cores, and it needs about 20 CPU seconds.
 
-## Options
+## Setups
 
-| Option | Result |
+| Name | Machines | Load |
+|---|---|---|
+| Small | 15 virtual machines of 2 cores in three zones, no TLS; one load machine | 30 million users, 1,000 counts/s, 50,000 updates/s |
+| Quarter | `testkit/faults bench --secure --nodes 4` on one virtual machine of 8 cores | 2^24 users, 1,000 counts/s, 125,000 updates/s |
+
+Each figure is one run, and is the count p99 of the worst 10 s in ms unless it says otherwise. The hosts withheld up to 1.1 of a small machine's two
+cores, and more as the runs went on: one build's steady p99 was 55, and 95 six minutes later. So small differences mean nothing.
+No answer was wrong; † marks runs whose answers were not checked.
+
+## A restart of all nodes
+
+| Design | Small: ready, p99 | Quarter: ready, p99 |
+|---|---|---|
+| 8 s of warm-up, then loading (5ccc67b) | 21 s, 356 | 20 s, 924 |
+| The same for 40 s | 50 s, 306† | |
+| 2,000 counts at niceness 19, beside loading, with two C2 threads | 30 s, 170† | |
+| 8,000 counts at niceness 19, beside loading | 39 s, 59 | |
+| And ready only after the catch-up (2a20e16) | | 34 to 45 s; 101, 439, 105, 182, 105, 64 |
+| **All changes below (218c51d)** | 43 s, 155; 44 s, 91 | |
+
+On a second quarter machine, whose host withheld 8 to 12% of its time, the first row gave 4,806 and later designs 519 and 749.
+
+- **Fixed work, not fixed time.** C2 takes a method after 5,000 calls. The work takes 8 s on an idle large machine, and about 45 CPU seconds.
+- **The node reports to the controller meanwhile**, because a start can now outlast the 30 s after which a node is declared dead.
+- **The catch-up** replays the log since the last checkpoint, which took a core for 3 s after the old "ready".
+- **A wrong turn:** the HTTP port first stayed closed during the warm-up. An existing liveness probe would then restart a small node forever.
+- **A trap:** the carriers of virtual threads inherited the warm-up's niceness, and kept it. Its threads now start none.
+
+| Tried and not adopted | Result |
 |---|---|
-| JDK 25's AOT cache with method profiles | One probe, with and without the incubator vector module, did not show whether the profiles are used. Not pursued: the cache holds no compiled code, and needs a training cluster per build and JDK |
-| Three temporary nodes inside the process, driven through the Java client for 8 s before the real node listens | Chosen. It replaces the HTTP warm-up. No gate is needed, since a node that does not listen gets no work |
+| The AOT cache of JDK 25 | With the incubator vector module the JVM logs "Using AOT-linked classes: false". 1,077 against 662 requests in 8 s on two cores of a busy machine, for 47 MB and a training run per build and JDK. It holds no compiled code |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | Quarter: 141, 35, but 4.1 instead of 3.5 cores in the steady state |
+| A directive that keeps C1 from inlining native memory access | The warm-up took 40 and 45 instead of 46 and 48 CPU seconds. With `InlineSmallCode=1000`, quarter: 93, 118 |
+| Two C2 threads on two cores, with `InlineSmallCode=1000` | Small: ready after 41 s, 189† |
+| C2 at niceness 10 after the warm-up (4b140b8) | Quarter: 99, 100, 42. A saturated node would hardly compile; 5 was adopted below |
 
-The price is that every restart takes 8 s longer. Tests set `ORTHANT_WARM_UP=0`.
+I expected deoptimized vector kernels. The logs of four nodes showed 130 to 210 deoptimizations after the warm-up, and none in a vector loop.
+
+## A rolling restart
+
+A returning node looks idle, so coordinators gave it evaluations. Those waited for its backlog until their timeout of 1 s. A follower that is over 32 entries
+behind now declines at once, and coordinators avoid a node that has declined for 500 ms.
+
+| Quarter | Worst 10 s | Whole restart |
+|---|---|---|
+| 5ccc67b | 709 | 401 |
+| The longer warm-up, and so a longer backlog | 1,002 | 296 |
+| **And declining (a3c296c)** | 211, 415, 149 | 68, 106, 46 |
+
+## The first load
+
+Five seconds after a load, placement split 29 of 32 ranges at once, while C2 still took half a core on every node.
+
+| Small | Count p99 | Update p99 |
+|---|---|---|
+| All splits at once | 580†, 347, 1,187 | 2,500 to 2,800 |
+| One split per leader and round | 1,234 | 1,634 |
+| And splits in the warm-up, with three groups per node, so three splits per node | 1,546 | 2,011 |
+| One group per node, and C2 at niceness 5 after the warm-up | 482 | 3,164 |
+| **One split per node and round, and C2 at niceness 5** | 263, 130 | 3,146, 2,358 |
+
+The updates wait in `dispatch`. The cause was not found.
 
 ## Limits
 
-- In one run each, without TLS, the 8 s held 9,330 operations with `-XX:ActiveProcessorCount=4` on 32 cores, but only **352** when pinned to two CPUs.
-  That loads the classes, and is too few calls for the optimizing compiler.
-- On two CPUs, founding and loading the temporary cluster take 4 of the 8 s, and even 30 s hold only 4,160 operations. The optimizing compiler alone needs over
-  15 CPU seconds, so no ordering makes two cores warm within 15 s. The evaluator's warm-up then continues beside the first requests.
-- Three nodes never act as roots, aggregators or relays. Backups and string IDs are not exercised either.
-- The native heaps of the temporary nodes stay allocated.
+- Two cores are not ready within 15 s: C2 alone needs longer. It still takes 0.5 cores for the first 10 to 15 s of real traffic.
+- On the quarter machine the first 10 s are 4 to 34 times the steady p99 of about 12 ms. Four JVMs compile on 2.5 to 3.5 of its cores then.
+- The lower priority of C2 was not measured at saturation.
+- One temporary node uses a root, an aggregator and a relay; the gain was not measured on a large cluster. String IDs and backups are not exercised.
+- Loading replicas takes about 7 CPU seconds per GB, a third of it in page faults. It now overlaps the warm-up, but is no faster.

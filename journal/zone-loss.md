@@ -112,3 +112,22 @@ A majority that is really lost gives the same error as early as before, and the 
 | Two zones | 2,943 | 2,943 | 2,656 | 3,323 |
 
 Callers do not remember a notice, so each count tries the usual delegate first while the cut lasts. Relays of writes send no notice.
+
+## The time of a repair
+
+On the small machines of [warm-start.md](warm-start.md), a zone was cut off until none of about 61 ranges had a replica there. Each time includes about 31 s until the
+nodes are declared dead. Each row is one run on hosts whose speed drifted, so no single change has a proved gain. No request failed.
+
+| Version | Seconds | Count p99 of the worst 10 s, ms |
+|---|---|---|
+| The release, 9f7d320 | 48 | 527 |
+| Four moves at a time, one per leader (the first run's answers were not checked) | 117, 90 | 295, 406 |
+| Eight at a time, two per node | 83 | 362 |
+| Eight at a time, two per leader, one per receiver; no charge for the bytes sent | 94 | 531 |
+| And three groups per node | 106 | 291 |
+| And chunks read outside the leader's budget, and no compaction before a snapshot | 91 | 322 |
+| **The same with that compaction (218c51d)** | 75 | 352 |
+
+I expected twice the moves to halve the time. But fetching a range of 45 MB then took up to 4 s, probably because both ends obey the background budget, which is
+as low as 0.2 cores there. The copying still takes 2.6 times as long as in the release, which has no such budget. Every move also needs a checkpoint at the leader, since an
+image must name its recipient. Without its compaction, small ranges kept a delta file per move, which the simulator's check for leaked files found.
