@@ -150,7 +150,7 @@ nodes has changed. `DirectoryDisk` and `PrivateFiles` agree with `fsync(2)` and 
 ## Fourth review
 
 A model that had written none of the code read the product at 5ccc67b, for the changes since 9f7d320: native memory, storage, dictionaries, segment
-files, the evaluator, replicas, the staged commit, retention, tokens, backups, both coordinators, the placement policies and the Kafka consumer. It then read the scheduler's and the codec's main classes, the Parquet and directory readers, and the product changes through 829029f. It did not
+files, the evaluator, replicas, the staged commit, retention, tokens, backups, both coordinators, the placement policies and the Kafka consumer. It then read the scheduler's and the codec's main classes, the Parquet and directory readers, and the product changes through 218c51d. It did not
 read the controller's other classes, or most of Raft and of the console.
 
 *Failed before* means that the test was run on the old code.
@@ -188,6 +188,8 @@ The review read `PinTable` and `Round`, and missed that the pins of hedged evalu
 
 ### Left
 
+- The simulator caught 43 of the 44 planted bugs on c33f9c7. The run of `no-memory-evidence` proves nothing: it first failed at seed 2732, with
+  an unready node, as that seed does on 218c51d without a patch.
 - Regrouping copies more than balance needs. In `ModelCluster` with 720 replicas, a 24th node causes 307 copies, although its share is 30. A death
   causes 168 to 200 among 9 nodes, which hold 80 each, and 163 to 212 among 10.
 - An export to a pipe or a callback still fails if a tag is saved after its first part: 4 runs of 8 with saves back to back.
