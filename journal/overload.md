@@ -77,10 +77,13 @@ Twice saturation keeps 84% of the peak, and a first overload about 60%. On `loca
 first overload, of a peak near 2,700. The 8 vCPUs are all busy: the second client's threads take 0.8, HTTP 0.7 instead of 0.3, and in a first overload the compilers of the
 nodes and the generator 1.5. The simulator charges none of these, and answers 96% as many counts on 9 nodes as for one saturating client.
 
-**Short memory.** With six nodes and 2 GiB heaps on 32 GiB, 8 of 36 consecutive overloads on four machines made 600 to 6,300 counts of the first client fail, and nine
+**Short memory.** With six nodes and 2 GiB heaps on 32 GiB, 8 of 36 consecutive overloads on four machines made 600 to 6,300 counts of the first client fail, and eight
 more exceeded 1 s. They alternated between 100 and 150 ms for a heavy client, and failed with either. The failures began about a minute after the load. I guessed a deoptimized
 vector loop, then the limit of direct memory. A profile showed eviction: 70% of the counts' CPU time was loading tags from files. Capacity was then below the first client's own rate,
 which admission cannot repair.
+
+With heaps of 1,200 MiB, none failed in nine overloads, whose answers were not checked. The first had a p99 of 1,243 ms, after a steady load with 1,958 that I did not
+explain. The others had 375 to 540 ms, with no visible difference between 100 and 150 ms. The load generator's own heap took 7 GB.
 
 ## Limits
 
