@@ -217,6 +217,68 @@ were not part of it. Both drains returned 504.
 | `no-memory-evidence` | `DiskFaultTest.memoryRevealsARollbackThatNoReachableNodeKnowsOf` finds it; no further seeds were run |
 | `read-across-restore` | Not found, [as before](simulator.md#tag-operations-restores-and-tokens-together) |
 
+### Every operation and kind of ID
+
+The registers need 32 IDs that no split can separate, which hashed and string IDs do not have. So a second model keeps the whole state of a fixed
+population after each write, and checks each answer per final range. A model that had written none of the product added it, and then fixed findings 8 to 11.
+Three kinds of ID in one interpreter gave each less than one write per second, so a run has one kind.
+
+**Commit 218c51d passes with all four kinds.** Each ran once for 240 s, with five nodes on one VM of five cores, under all 12 kinds of fault, splits and moves.
+
+| Promise | Operations checked | Dense | Snowflake | Hashed | String |
+|---|---|---|---|---|---|
+| | Faults, for dense IDs including those of the token check | 27 | 22 | 23 | 19 |
+| P1, retries | Acknowledged updates and imports of populations | 306 | 458 | 527 | 938 |
+| | Deletions, suppressions and their ends | 73 | 105 | 128 | 222 |
+| Whole tags | Saves; replaces of a tag or column; drops by name, list or prefix | 23; 40; 45 | 38; 66; 63 | 49; 71; 78 | 91; 128; 152 |
+| P1 to P3 | Single counts, with patterns, `TO` and `SAMPLE` | 998 | 1,724 | 1,964 | 2,452 |
+| | Values of counts, overlaps, breakdowns and listings | 3,283 | 5,886 | 6,470 | 8,351 |
+| | Pages; exports; exports in parts | 510; 1,634; 105 | 885; 2,663; 150 | 1,018; 3,110; 178 | 1,239; 4,295; 224 |
+| P3 | Counts during 48 splits | 772 | 715 | 713 | 552 |
+| P4 | Service with a majority; refusal without; no partial answer | 48; 36; 27 | 138; 138; 54 | 192; 198; 54 | 114; 36; 24 |
+| Retention | Reads of expiring tags | 626 | 556 | 652 | 774 |
+| Backups | Reads of restored backups; checks of interrupted restores | 324; 102 | 626; 104 | 624; 98 | 629; 144 |
+| As before | Register reads; random expressions; revocations; API statements | 7,086; 6,031; 11,268; 201 | | | |
+| | **All checks** | 40,286 | 14,464 | 16,198 | 20,052 |
+| | **Violations** | 0 | 0 | 0 | 0 |
+
+In the runs on 15 VMs, each VM held one node of each of the four clusters, in three zones. A power loss also erased `/dev/shm`. The figures are checks.
+
+| Commit | Where | Faults | Dense | Snowflake | Hashed | String | Result |
+|---|---|---|---|---|---|---|---|
+| Just before c5f7efc | local, 240 s | all 12 kinds | 40,456 | 11,836 | 13,596 | 14,178 | No wrong answer. The hashed run failed, since a paused node got a SIGHUP from an unknown sender |
+| c5f7efc | 15 two-core VMs, 360 s | Power loss: 3 of all nodes, 7 of a zone, 5 of one node; 3 pauses of a zone; a lost majority | 21,132 | 10,246 | 10,676 | 10,079 | Passed |
+| 25cc361 | local, 180 s, `-Dorthant.residentBytes=0` | 11 kinds | | | 16,566 | | Passed |
+| 25cc361 | local, 240 s, populations of 150,000 | 4 kinds | | 4,273 | | | Passed |
+| d3f857d | local, 240 s | all 12 kinds | 48,042 | | | 30,251 | Passed |
+| 218c51d | 15 four-core VMs, 510 s | Power loss: 3 of all nodes, 5 of a zone, 2 of one node; 3 pauses of a zone | 99,951 | 30,769 | 36,143 | 41,344 | No wrong answer, but **incomplete** |
+
+The last runs exited with 1, because I did not kill the two named nodes within 180 s. So they lack the probes of P4, the final reads, the 48 splits and the API
+statements. Their clients did read for three minutes after the last power loss.
+
+| | Finding | Resolution |
+|---|---|---|
+| 8 | With one of three nodes or a zone down, an import or restore of 4 MiB into empty ranges waited 45 s for a placement that no group could take. A restore that was repeated every 20 s did not finish | The placement is skipped. `ControllerTest.anImportDoesNotWaitForALostZone` |
+| 9 | Hedged and cancelled evaluations, and backups, left their pins to expire after two minutes | They release them. `PinReleaseTest` |
+| 10 | glibc kept about 300 MB that the JVM had freed | `-XX:TrimNativeHeapInterval`; measured in the soak, without a test |
+| 11 | Compactions can take all checkpoint slots, so that a node with a small heap refuses updates | See [the soak](#one-hour-at-the-full-update-rate) |
+
+Two false alarms came from the checker: a Snowflake ID of the split race could equal a suppressed user of a population, and a list of string IDs that all hold commas is
+refused as documented.
+
+Six bugs were planted to test the new model, for 60 s each with sparse IDs:
+
+| Planted bug | Violations |
+|---|---|
+| The newest suppressed rows are ignored | 1,331 |
+| A replace does not add its users to `ALL` | 455 |
+| A backup omits the suppressed users | 12 |
+| `tag-versions-not-compared` | 3 |
+| `unknown-reported-as-rejected`, `tag-commit-not-deduplicated` | 0; the simulator finds both |
+
+The simulator now holds one range out of a count for a whole restore, and seed 80 finds `read-across-restore`. At c33f9c7, seeds 1 to 600 find 39 of the 44 planted
+bugs. No further seeds were run for `infer-before-leader-fsync`, `infer-before-own-fsync`, `no-memory-evidence`, `no-revocation-greeting` and `vote-twice`.
+
 ## Does the checker find bugs?
 
 Eight patches of `testkit/planted-bugs` ran for 60 s each, with the faults that suit them.
@@ -267,6 +329,44 @@ are medians of per-minute percentiles, and include the Python client.
 | Update p50 / p99, ms | 12.9 / 44.6 | 13.3 / 42.7 | 13.5 / 47.7 |
 
 No maximum grew beyond a few threads. The soak predates the last hour of commits, among them message pacing and the tag cache on huge pages.
+
+## One hour at the full update rate
+
+`soak.py` ran 500,000 updates/s and 200 counts/s on 2^23 hashed IDs, with three VMs of four cores and 512 MiB heaps.
+
+The first attempt, at 5ccc67b, was stopped after nine minutes: 1 GB of tags took up to 4 GB, and a process up to 5.9 GB. The used memory rose by a whole copy at
+a tag listing, and fell by one later. That was finding 9. The three nodes also compared allocators. Anonymous memory outside the tags and the JVM's own accounts was
+about 340 MiB by default, 350 with `MALLOC_ARENA_MAX=2`, and 50 with a trim every 10 s. The default is now a trim every 60 s.
+
+The hour ran on 480f0f6 with those two fixes. The table has the median (maximum) over the three nodes.
+
+| Per node | Minutes 0-15 | 15-30 | 30-45 | 45-60 |
+|---|---|---|---|---|
+| Pairs, million | 526 | 737 | 936 | 1,154 |
+| Resident set, MB | 2,886 (3,912) | 3,692 (4,740) | 4,680 (6,738) | 5,227 (7,155) |
+| The same without the tags' regions | 877 | 886 | 911 | 934 |
+| Tags, used bytes per pair | 2.38 | 2.45 | 2.48 | 2.48 |
+| Tags, mapped bytes per pair | 3.79 | 3.66 | 3.86 | 3.71 |
+| Live heap, MB | 151 (223) | 152 (306) | 164 (289) | 180 (338) |
+| Segment files, MB | 1,034 | 1,426 | 1,868 | 2,229 |
+| Replicas; open files; threads | 13; 193; 36 | 13; 227; 36 | 20; 281; 36 | 23; 396; 36 |
+
+Memory and disk now follow the data. A listing of all tags still doubles the tags for its 1 to 5 s, since updates copy what it holds, and the regions stay mapped
+for the next one. The name of a dropped tag left the segment files and the log within 6 minutes.
+
+No checked answer was wrong: 16,734 checks of the daily tags, after 259,100 deletions, 134 expiries and 131 drops; all 60,000 final tag sizes; and 550,898 of the 721,386 counts.
+Those are the counts with at most 50 concurrent updates, and every 200th other one. The full check was stopped after 24 minutes on four cores.
+
+**The hour was not free of errors: 7,353 of 359,476 updates and 40 counts failed,** all from minute 36 on. Count p99 was 1,545 ms. Hashed ranges have equal write rates, so they
+reach their compaction together. Two compactions then take both checkpoint slots, and nothing releases the heap. Commit e414814 defers a compaction that would take the last slot.
+I removed it in 08be2da after four minutes of a control run had shown no stall. That was too early: the stall came in the sixth minute, when one node finished no checkpoint for over 10 s.
+
+| On the soak's final data, one run each, answers unchecked | Seconds | Failed updates | Update p99, ms | Count p99, ms |
+|---|---|---|---|---|
+| 037905e | 380 | 1,469 of 38,187 | infinite | 235 |
+| 037905e with e414814 | 480 | 0 of 48,233 | 1,129 | 289 |
+
+Its effect on a first load and on the bytes written was not measured.
 
 ## Fixtures
 
