@@ -41,7 +41,7 @@ final class Membership {
     private static final long CONFLICT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     /** A request to found, while it waits for the seeds' answers. */
-    private record SeedCheck(Set<String> silentSeeds, long deadlineNanos, CompletableFuture<Void> result) {}
+    private record SeedCheck(Set<String> silentSeeds, CompletableFuture<Void> result) {}
 
     private final Environment environment;
     private final Transport transport;
@@ -55,6 +55,10 @@ final class Membership {
     private int nextSeedIndex;
     private long joinPeriodNanos = MIN_JOIN_PERIOD_NANOS;
     private @Nullable SeedCheck seedCheck;
+
+    /** The latest deadline of the requests that share {@link #seedCheck}. */
+    private long seedCheckDeadlineNanos;
+
     private @Nullable Long firstConflictNanos;
 
     Membership(
@@ -108,9 +112,12 @@ final class Membership {
         if (directory.isFounded()) {
             return CompletableFuture.failedFuture(createConflict("node " + environment.nodeId()));
         }
+        long deadlineNanos = environment.loop().getNanoTime() + timeout.toNanos();
+        if (seedCheck == null || deadlineNanos - seedCheckDeadlineNanos > 0) {
+            seedCheckDeadlineNanos = deadlineNanos;
+        }
         if (seedCheck == null) {
-            long deadlineNanos = environment.loop().getNanoTime() + timeout.toNanos();
-            seedCheck = new SeedCheck(new TreeSet<>(seedAddresses), deadlineNanos, new CompletableFuture<>());
+            seedCheck = new SeedCheck(new TreeSet<>(seedAddresses), new CompletableFuture<>());
             SeedCheck check = seedCheck;
             advanceSeedCheck(check);
             return check.result;
@@ -259,12 +266,12 @@ final class Membership {
             } else {
                 adoptClusterId(environment.random().nextLong(1, Long.MAX_VALUE), createRanges);
             }
-        } else if (!replicas.isStarted() && environment.loop().getNanoTime() - check.deadlineNanos >= 0) {
+        } else if (!replicas.isStarted() && environment.loop().getNanoTime() - seedCheckDeadlineNanos >= 0) {
             endSeedCheck(
                     check,
                     new OrthantException(
                             ErrorCode.TIMEOUT, "no cluster was founded, because this node is still warming up"));
-        } else if (!check.silentSeeds.isEmpty() && environment.loop().getNanoTime() - check.deadlineNanos >= 0) {
+        } else if (!check.silentSeeds.isEmpty() && environment.loop().getNanoTime() - seedCheckDeadlineNanos >= 0) {
             endSeedCheck(
                     check,
                     new OrthantException(
