@@ -366,7 +366,7 @@ I removed it in 08be2da after four minutes of a control run had shown no stall. 
 | 037905e | 380 | 1,469 of 38,187 | infinite | 235 |
 | 037905e with e414814 | 480 | 0 of 48,233 | 1,129 | 289 |
 
-Its effect on a first load and on the bytes written was not measured.
+So the deferral is back. Its effect on a first load and on the bytes written was not measured, and the hour was not repeated.
 
 ## Fixtures
 

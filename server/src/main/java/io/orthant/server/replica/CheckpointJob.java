@@ -60,6 +60,7 @@ final class CheckpointJob {
             Replica replica,
             RangeState state,
             boolean forcesCompaction,
+            boolean defersCompaction,
             Consumer<Result> callback) {
         this.environment = environment;
         this.segmentFiles = segmentFiles;
@@ -77,7 +78,8 @@ final class CheckpointJob {
         } else {
             retainedCount = CompactionPolicy.countRetainedFiles(
                     oldFiles.stream().mapToLong(SegmentFile::getByteCount).toArray(),
-                    replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()));
+                    replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()),
+                    defersCompaction);
         }
         boolean isPurging = retainedCount == 0
                 && !isUrgent
@@ -91,6 +93,10 @@ final class CheckpointJob {
         checkpoint.getVersion().retain();
         fileName = segmentFiles.createName(replica.getRangeId());
         startNanos = environment.loop().getNanoTime();
+    }
+
+    boolean writesBaseFile() {
+        return retainedCount == 0;
     }
 
     void start() {

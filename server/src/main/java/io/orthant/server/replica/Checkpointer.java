@@ -27,6 +27,10 @@ final class Checkpointer {
     private final MemoryBudget memory;
     private final int maxRunningCount;
     private final Set<Replica> running = new HashSet<>();
+
+    /** Those of {@link #running} that write a base file. Ranges with equal write rates all need one at the same time. */
+    private final Set<Replica> rewriting = new HashSet<>();
+
     private final Set<Replica> requested = new LinkedHashSet<>();
     private boolean isCompacting;
     private boolean isSorting;
@@ -193,14 +197,18 @@ final class Checkpointer {
             } else {
                 requested.remove(replica);
                 long startNanos = environment.loop().getNanoTime();
-                new CheckpointJob(
-                                environment,
-                                host.getStore().getSegmentFiles(),
-                                replica,
-                                state,
-                                isCompaction,
-                                result -> finishCheckpoint(replica, result, isCompaction, startNanos))
-                        .start();
+                CheckpointJob job = new CheckpointJob(
+                        environment,
+                        host.getStore().getSegmentFiles(),
+                        replica,
+                        state,
+                        isCompaction,
+                        rewriting.size() >= maxRunningCount - 1,
+                        result -> finishCheckpoint(replica, result, isCompaction, startNanos));
+                if (job.writesBaseFile()) {
+                    rewriting.add(replica);
+                }
+                job.start();
             }
         });
     }
@@ -216,6 +224,7 @@ final class Checkpointer {
             nextAttemptNanos = nowNanos + RETRY_NANOS;
         }
         running.remove(replica);
+        rewriting.remove(replica);
         if (isCompaction) {
             isCompacting = false;
             nextCompactionNanos = nowNanos + COMPACTION_PAUSE_FACTOR * (nowNanos - startNanos);

@@ -26,6 +26,8 @@ final class CompactionPolicy {
     /** Each byte of a delta file causes this many bytes of compaction. Larger delta files would slow down a start. */
     private static final int BASE_BYTES_PER_DELTA_BYTE = 4;
 
+    private static final int DEFERRED_BASE_BYTES_PER_DELTA_BYTE = 2;
+
     /** The log entries of scattered updates are about this many times the size of their delta file. */
     private static final int ENTRY_BYTES_PER_DELTA_BYTE = 4;
 
@@ -56,8 +58,9 @@ final class CompactionPolicy {
      * Returns how many files stay when {@code entryBytes} of log entries are saved; 0 for a compaction.
      *
      * @param fileBytes the sizes of the base file and the delta files, oldest first
+     * @param defersCompaction whether a compaction would leave no slot for the checkpoints that release memory
      */
-    static int countRetainedFiles(long[] fileBytes, long entryBytes) {
+    static int countRetainedFiles(long[] fileBytes, long entryBytes, boolean defersCompaction) {
         int retainedCount = fileBytes.length > MAX_DELTA_FILE_COUNT ? 1 : fileBytes.length;
         long laterBytes = 0;
         for (int index = fileBytes.length - 1; index > 0; index--) {
@@ -67,7 +70,8 @@ final class CompactionPolicy {
             laterBytes += fileBytes[index];
         }
         long deltaBytes = laterBytes + entryBytes / ENTRY_BYTES_PER_DELTA_BYTE;
-        return fileBytes.length == 0 || deltaBytes * BASE_BYTES_PER_DELTA_BYTE >= fileBytes[0] ? 0 : retainedCount;
+        int factor = defersCompaction ? DEFERRED_BASE_BYTES_PER_DELTA_BYTE : BASE_BYTES_PER_DELTA_BYTE;
+        return fileBytes.length == 0 || deltaBytes * factor >= fileBytes[0] ? 0 : retainedCount;
     }
 
     static boolean gainsFromRenumbering(RangeStore store) {

@@ -44,6 +44,16 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
     }
 
     @Test
+    void aDeferredCompactionWaitsUntilTheDeltaFilesReachHalfOfTheBaseFile() {
+        assertThat(CompactionPolicy.countRetainedFiles(new long[] {1000, 300}, 0, false))
+                .isZero();
+        assertThat(CompactionPolicy.countRetainedFiles(new long[] {1000, 300}, 0, true))
+                .isEqualTo(2);
+        assertThat(CompactionPolicy.countRetainedFiles(new long[] {1000, 500}, 0, true))
+                .isZero();
+    }
+
+    @Test
     void pageThatIsZeroedOnlyDuringASaveOfAColdTagReachesNoReplica() {
         long[] userIds = LongStream.range(0, 30_000).map(index -> 2 * index).toArray();
         processes.get("n1").getEnvironment().nativeHeap().setBudgetBytes(0);
@@ -133,7 +143,7 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
         long writtenBytes = 0;
         for (int index = 0; index < checkpointCount; index++) {
             int retainedCount = CompactionPolicy.countRetainedFiles(
-                    sizes.stream().mapToLong(size -> size).toArray(), 4 * deltaBytes);
+                    sizes.stream().mapToLong(size -> size).toArray(), 4 * deltaBytes, false);
             List<Long> replaced = sizes.subList(retainedCount, sizes.size());
             long newBytes = retainedCount == 0 ? baseBytes : replaced.stream().reduce(deltaBytes, Long::sum);
             replaced.clear();
