@@ -367,6 +367,8 @@ I removed it in 08be2da after four minutes of a control run had shown no stall. 
 | 037905e with e414814 | 480 | 0 of 48,233 | 1,129 | 289 |
 
 So the deferral is back. Its effect on a first load and on the bytes written was not measured, and the hour was not repeated.
+With it, at f910b5a, the check on five nodes found no violation in 43,832 checks on dense IDs, 19,860 on Snowflake, 27,823 on hashed and 20,917 on string IDs.
+All 20,000 simulator seeds passed.
 
 ## Fixtures
 

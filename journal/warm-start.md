@@ -78,3 +78,12 @@ The updates wait in `dispatch`. The cause was not found.
 - The lower priority of C2 was not measured at saturation.
 - One temporary node uses a root, an aggregator and a relay; the gain was not measured on a large cluster. String IDs and backups are not exercised.
 - Loading replicas takes about 7 CPU seconds per GB, a third of it in page faults. It now overlaps the warm-up, but is no faster.
+
+## After a first load, at full size
+
+Commit 218c51d on `local`, six runs on one otherwise idle machine. The count p99 from the 10th to the 25th second after the load was 97, 2,452, 107, 82, 6,847 and
+4,030 ms. The next steady measurement of each run had 37 to 114. Commit dd58733 had 36, 49 and 33 on another machine, so this may be a regression.
+I have not profiled it. The suspects are the optimizing compiler's lower priority (9daf8a3) and the paced splits (3c07892).
+
+In three of these runs, the p99 relative to the later steady one was 3.7, 4.2 and 1.8 beside expensive queries, 2.8, 2.2 and 2.3 beside splits, 2.0, 2.2 and 1.1 beside moves,
+and 1.8, 1.0 and 1.2 beside deletions.
