@@ -41,10 +41,6 @@ public final class Native {
         MemorySegment.copy(source, offset, ADDRESS_SPACE, JAVA_BYTE, address, count);
     }
 
-    public static long getLongAcquire(long address) {
-        return (long) LONGS.getAcquire(ADDRESS_SPACE, address);
-    }
-
     public static boolean compareAndSetLong(long address, long expected, long value) {
         return LONGS.compareAndSet(ADDRESS_SPACE, address, expected, value);
     }

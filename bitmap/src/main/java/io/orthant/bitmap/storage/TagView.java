@@ -94,13 +94,6 @@ public final class TagView implements AutoCloseable {
         return Blocks.getCount(handle);
     }
 
-    /** Returns an upper bound of the number of members, without reading a bitset. */
-    public long getMaxCardinality() {
-        return getEncoding() == BITSET
-                ? (long) getTileCount() * Blocks.TILE_ROWS
-                : Blocks.countRows(handle) + tailCount;
-    }
-
     /** The tail has distinct 32-bit rows in any order. They may repeat members of the block, or lie past its tiles. */
     public int getTailCount() {
         return tailCount;

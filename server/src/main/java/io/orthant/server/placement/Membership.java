@@ -266,12 +266,12 @@ final class Membership {
             } else {
                 adoptClusterId(environment.random().nextLong(1, Long.MAX_VALUE), createRanges);
             }
-        } else if (!replicas.isStarted() && environment.loop().getNanoTime() - seedCheckDeadlineNanos >= 0) {
+        } else if (!replicas.isStarted() && isSeedCheckOverdue()) {
             endSeedCheck(
                     check,
                     new OrthantException(
                             ErrorCode.TIMEOUT, "no cluster was founded, because this node is still warming up"));
-        } else if (!check.silentSeeds.isEmpty() && environment.loop().getNanoTime() - seedCheckDeadlineNanos >= 0) {
+        } else if (!check.silentSeeds.isEmpty() && isSeedCheckOverdue()) {
             endSeedCheck(
                     check,
                     new OrthantException(
@@ -286,6 +286,10 @@ final class Membership {
                 }
             });
         }
+    }
+
+    private boolean isSeedCheckOverdue() {
+        return environment.loop().getNanoTime() - seedCheckDeadlineNanos >= 0;
     }
 
     private void endSeedCheck(SeedCheck check, @Nullable OrthantException failure) {
