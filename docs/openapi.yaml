@@ -481,14 +481,14 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [range_id, from_node, to_node]
               properties:
                 range_id: { type: string }
                 from_node: { type: string }
                 to_node: { type: string }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/FencedDone" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/drain:
@@ -502,12 +502,12 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [node_id]
               properties:
                 node_id: { type: string }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/FencedDone" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/resume:
@@ -521,12 +521,12 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [node_id]
               properties:
                 node_id: { type: string }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/FencedDone" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/remove:
@@ -540,12 +540,12 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [node_id]
               properties:
                 node_id: { type: string }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/FencedDone" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/safe-to-stop:
@@ -720,13 +720,13 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [prefix]
               properties:
                 prefix: { type: string, minLength: 1 }
                 max_idle_seconds: { type: [integer, "null"], format: int64, minimum: 1, description: Null or absent deletes the rule. }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200": { $ref: "#/components/responses/FencedDone" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/tokens:
@@ -755,7 +755,7 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [name, roles]
               properties:
                 name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$" }
@@ -780,7 +780,7 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [name]
               properties:
                 name: { type: string }
@@ -839,6 +839,11 @@ components:
       content:
         application/json:
           schema: { type: object, maxProperties: 0 }
+    FencedDone:
+      description: Success. The object is empty unless the request has `prepare`.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/PreparedCommand" }
     Problem:
       description: An error, as in RFC 9457. Status 429 comes with `Retry-After`, and means that nothing was applied.
       content:
@@ -889,6 +894,16 @@ components:
       properties:
         timeout_ms: { $ref: "#/components/schemas/Timeout" }
         ids_as_strings: { type: boolean, default: false }
+    FencedFields:
+      allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+      type: object
+      properties:
+        prepare: { type: boolean, default: false, description: "Changes nothing, and returns a fencing token for the command." }
+        fencing_token: { type: [string, "null"], description: Keeps a delayed command from undoing one that was prepared later. }
+    PreparedCommand:
+      type: object
+      properties:
+        fencing_token: { type: string }
     QueryFields:
       allOf: [{ $ref: "#/components/schemas/CommonFields" }]
       type: object
@@ -1055,13 +1070,15 @@ components:
       properties:
         tokens: { type: array, items: { $ref: "#/components/schemas/Principal" } }
     CreatedToken:
+      description: Has `token`, or only `fencing_token` if the request has `prepare`.
+      allOf: [{ $ref: "#/components/schemas/PreparedCommand" }]
       type: object
-      required: [token]
       properties:
         token: { type: string }
     Revocation:
+      description: Has `pending_node_ids`, or only `fencing_token` if the request has `prepare`.
+      allOf: [{ $ref: "#/components/schemas/PreparedCommand" }]
       type: object
-      required: [pending_node_ids]
       properties:
         pending_node_ids:
           description: The nodes that have not stored the revocation yet.
@@ -1083,6 +1100,7 @@ components:
         - forbidden
         - not_found
         - conflict
+        - stale_fencing_token
         - limit_exceeded
         - overloaded
         - internal

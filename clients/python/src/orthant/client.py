@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import json
 import operator
@@ -9,6 +10,7 @@ import os
 import shutil
 import ssl
 import tempfile
+import time
 import warnings
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -21,7 +23,15 @@ from urllib.parse import urlencode
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._producers import get_producer_pool
-from .errors import ConflictError, IgnoredColumnsWarning, TagIncompleteError, UnknownTagsWarning, UnverifiedTagsWarning
+from .errors import (
+    ConflictError,
+    IgnoredColumnsWarning,
+    RequestTimeoutError,
+    StaleFencingTokenError,
+    TagIncompleteError,
+    UnknownTagsWarning,
+    UnverifiedTagsWarning,
+)
 from .expression import Expression
 from .results import Breakdown, Overlap, Update, UserPage
 
@@ -348,7 +358,18 @@ class Client:
         return list(self._run_command("/v1/admin/tokens/revoke", name=name)["pending_node_ids"])
 
     def _run_command(self, path: str, **fields: Any) -> Any:
-        return self._send(Request(Kind.COMMAND, path, _encode_body(self._write_timeout, **fields), self._write_timeout))
+        """Send a command with a fencing token, so that a delayed request cannot undo a later command."""
+        deadline = time.monotonic() + self._write_timeout
+
+        def send_step(**step_fields: Any) -> Any:
+            timeout = deadline - time.monotonic()
+            if timeout <= 0:
+                raise RequestTimeoutError(f"{path} did not finish within {self._write_timeout} s; repeating it is safe")
+            return self._send(Request(Kind.COMMAND, path, _encode_body(timeout, **fields, **step_fields), timeout))
+
+        while True:
+            with contextlib.suppress(StaleFencingTokenError):
+                return send_step(fencing_token=send_step(prepare=True).get("fencing_token"))
 
     def _fetch_parts(self, expression: str, plan: dict[str, Any]) -> Iterator[IO[bytes]]:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""

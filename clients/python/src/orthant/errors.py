@@ -53,6 +53,12 @@ class ConflictError(OrthantError):
     code = "conflict"
 
 
+class StaleFencingTokenError(OrthantError):
+    """An admin command must be prepared again. The client does that by itself."""
+
+    code = "stale_fencing_token"
+
+
 class LimitExceededError(OrthantError):
     code = "limit_exceeded"
 

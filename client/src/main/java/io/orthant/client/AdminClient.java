@@ -2,6 +2,7 @@ package io.orthant.client;
 
 import io.orthant.client.api.CreatedToken;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.PreparedCommand;
 import io.orthant.client.api.RetentionResponse;
 import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.RevocationResponse;
@@ -53,7 +54,7 @@ public final class AdminClient {
     }
 
     public void move(String rangeId, String fromNodeId, String toNodeId) {
-        run("move", json -> {
+        runFenced("move", json -> {
             json.writeStringField("range_id", rangeId);
             json.writeStringField("from_node", fromNodeId);
             json.writeStringField("to_node", toNodeId);
@@ -62,17 +63,17 @@ public final class AdminClient {
 
     /** Moves all replicas off a node. */
     public void drain(String nodeId) {
-        run("drain", json -> json.writeStringField("node_id", nodeId));
+        runFenced("drain", json -> json.writeStringField("node_id", nodeId));
     }
 
     /** Lets a drained node hold replicas again. */
     public void resume(String nodeId) {
-        run("resume", json -> json.writeStringField("node_id", nodeId));
+        runFenced("resume", json -> json.writeStringField("node_id", nodeId));
     }
 
     /** Removes a node from the cluster permanently. */
     public void remove(String nodeId) {
-        run("remove", json -> json.writeStringField("node_id", nodeId));
+        runFenced("remove", json -> json.writeStringField("node_id", nodeId));
     }
 
     /** Asks whether every range keeps a majority without the node. */
@@ -82,7 +83,7 @@ public final class AdminClient {
 
     /** Makes the cluster drop each tag of {@code prefix} that has had no add, save, replace or restore for {@code maxIdle}. */
     public void setRetention(String prefix, Duration maxIdle) {
-        run("retention", json -> {
+        runFenced("retention", json -> {
             json.writeStringField("prefix", prefix);
             // Rounded up, so that no tag is dropped early.
             json.writeNumberField("max_idle_seconds", maxIdle.toSeconds() + Integer.signum(maxIdle.toNanosPart()));
@@ -91,7 +92,7 @@ public final class AdminClient {
 
     /** Deletes the rule of exactly this prefix, if there is one. */
     public void deleteRetention(String prefix) {
-        run("retention", json -> json.writeStringField("prefix", prefix));
+        runFenced("retention", json -> json.writeStringField("prefix", prefix));
     }
 
     public List<RetentionRule> listRetentionRules() {
@@ -105,7 +106,7 @@ public final class AdminClient {
 
     /** Unless {@code tagPrefix} is null, the token changes only tags of that prefix, and deletes no user. */
     public String createToken(String name, List<String> roles, @Nullable String tagPrefix) {
-        byte[] body = run("tokens", json -> {
+        byte[] body = runFenced("tokens", json -> {
             json.writeStringField("name", name);
             Bodies.writeStrings(json, "roles", roles);
             if (tagPrefix != null) {
@@ -120,8 +121,40 @@ public final class AdminClient {
      * while they are cut off. Repeat the call until the list is empty.
      */
     public List<String> revokeToken(String name) {
-        byte[] body = run("tokens/revoke", json -> json.writeStringField("name", name));
+        byte[] body = runFenced("tokens/revoke", json -> json.writeStringField("name", name));
         return Bodies.parse(body, RevocationResponse.class).pendingNodeIds();
+    }
+
+    /** The fencing token is older than that of any later command, so a delayed request cannot undo one. */
+    private byte[] runFenced(String operation, Bodies.FieldWriter fields) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            byte[] prepared = limitTimeout(deadlineNanos).run(operation, json -> {
+                fields.writeFields(json);
+                json.writeBooleanField("prepare", true);
+            });
+            String fencingToken = Bodies.parse(prepared, PreparedCommand.class).fencingToken();
+            try {
+                return limitTimeout(deadlineNanos).run(operation, json -> {
+                    fields.writeFields(json);
+                    json.writeStringField("fencing_token", fencingToken);
+                });
+            } catch (OrthantException e) {
+                if (e.getCode() != ErrorCode.STALE_FENCING_TOKEN) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private AdminClient limitTimeout(long deadlineNanos) {
+        Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+        if (remaining.toMillis() < 1) {
+            throw new OrthantException(
+                    ErrorCode.TIMEOUT,
+                    "the operation did not finish within " + timeout.toMillis() + " ms; repeating it is safe");
+        }
+        return withTimeout(remaining);
     }
 
     private byte[] run(String operation, Bodies.FieldWriter fields) {

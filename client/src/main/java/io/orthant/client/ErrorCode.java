@@ -20,7 +20,9 @@ public enum ErrorCode {
     TAG_INCOMPLETE(503),
     TIMEOUT(504),
     /** Client only: no node sent a complete response. The outcome of a write is unknown. */
-    TRANSPORT(502);
+    TRANSPORT(502),
+    /** An admin command must be prepared again. The clients do that by themselves. */
+    STALE_FENCING_TOKEN(409);
 
     private final int httpStatus;
 

@@ -115,9 +115,10 @@ public final class HttpServer implements AutoCloseable {
                                         services.importer())
                                 .listEndpoints(),
                         new ClusterEndpoints(services.view(), services.admin()).listEndpoints(),
-                        new TokenEndpoints(services.tokens()).listEndpoints(),
+                        new TokenEndpoints(services.tokens(), services.admin()).listEndpoints(),
                         BackupEndpoints.listEndpoints(services.backups()),
-                        RetentionEndpoints.listEndpoints(new RetentionRules(services.view(), services.admin())),
+                        RetentionEndpoints.listEndpoints(
+                                new RetentionRules(services.view(), services.admin()), services.admin()),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,6 +33,9 @@ final class AdminClient implements ClusterAdmin {
     /** Outlasts an overload or a change of the controller, during which imports would all fill the same few nodes. */
     private static final int IMPORT_SILENT_PERIOD_COUNT = 10;
 
+    /** No entry has the empty key, so this changes nothing. Its reply has the current metadata and a new fencing token. */
+    private static final AdminCommand READ_COMMAND = new AdminCommand.CompareAndSetMetadata("", null, null);
+
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
@@ -42,7 +44,7 @@ final class AdminClient implements ClusterAdmin {
     private final RangeSurveyor surveyor;
     private final MetadataExchange exchange;
     private final Runnable onFounded;
-    private final Map<Long, CompletableFuture<Void>> resultsByRequestId = new HashMap<>();
+    private final Map<Long, CompletableFuture<AdminReply>> resultsByRequestId = new HashMap<>();
 
     AdminClient(
             Environment environment,
@@ -113,26 +115,26 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> move(long rangeId, String fromNodeId, String toNodeId, Duration timeout) {
+    public CompletableFuture<Void> move(long rangeId, String fromNodeId, String toNodeId, CommandOptions options) {
         return runAsMember(() -> {
             requireValid(!fromNodeId.equals(toNodeId), "from_node and to_node are both " + toNodeId);
-            return sendCommand(new AdminCommand.Move(rangeId, fromNodeId, toNodeId), timeout);
+            return sendFencedCommand(options, () -> new AdminCommand.Move(rangeId, fromNodeId, toNodeId));
         });
     }
 
     @Override
-    public CompletableFuture<Void> drainNode(String nodeId, Duration timeout) {
-        return runAsMember(() -> sendCommand(new AdminCommand.Drain(nodeId, false), timeout));
+    public CompletableFuture<Void> drainNode(String nodeId, CommandOptions options) {
+        return runAsMember(() -> sendFencedCommand(options, () -> new AdminCommand.Drain(nodeId, false)));
     }
 
     @Override
-    public CompletableFuture<Void> resumeNode(String nodeId, Duration timeout) {
-        return runAsMember(() -> sendCommand(new AdminCommand.Resume(nodeId), timeout));
+    public CompletableFuture<Void> resumeNode(String nodeId, CommandOptions options) {
+        return runAsMember(() -> sendFencedCommand(options, () -> new AdminCommand.Resume(nodeId)));
     }
 
     @Override
-    public CompletableFuture<Void> removeNode(String nodeId, Duration timeout) {
-        return runAsMember(() -> sendCommand(new AdminCommand.Drain(nodeId, true), timeout));
+    public CompletableFuture<Void> removeNode(String nodeId, CommandOptions options) {
+        return runAsMember(() -> sendFencedCommand(options, () -> new AdminCommand.Drain(nodeId, true)));
     }
 
     @Override
@@ -150,10 +152,16 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> updateMetadata(String key, Supplier<@Nullable String> newValue, Duration timeout) {
-        long startNanos = environment.loop().getNanoTime();
-        AdminCommand read = new AdminCommand.CompareAndSetMetadata(key, null, null);
-        return runAsMember(() -> sendCommand(read, startNanos, timeout).thenCompose(_ -> {
+    public CompletableFuture<@Nullable Long> issueFencingToken(Duration timeout) {
+        return runAsMember(
+                        () -> sendRequest(READ_COMMAND, null, environment.loop().getNanoTime(), timeout))
+                .<@Nullable Long>thenApply(AdminReply::fencingToken);
+    }
+
+    @Override
+    public CompletableFuture<Void> updateMetadata(
+            String key, Supplier<@Nullable String> newValue, CommandOptions options) {
+        return runAsMember(() -> sendFencedCommand(options, () -> {
             String currentValue = directory.getUserMetadata().get(key);
             String value = newValue.get();
             int length = key.length() + (value == null ? 0 : value.length());
@@ -162,10 +170,8 @@ final class AdminClient implements ClusterAdmin {
                         ErrorCode.LIMIT_EXCEEDED,
                         "a metadata entry holds at most " + MAX_METADATA_CHARACTERS + " characters, not " + length);
             }
-            return Objects.equals(value, currentValue)
-                    ? CompletableFuture.completedFuture(null)
-                    : sendCommand(
-                            new AdminCommand.CompareAndSetMetadata(key, currentValue, value), startNanos, timeout);
+            // Also an unchanged value is sent, since it must fence older commands.
+            return new AdminCommand.CompareAndSetMetadata(key, currentValue, value);
         }));
     }
 
@@ -213,23 +219,49 @@ final class AdminClient implements ClusterAdmin {
     }
 
     private CompletableFuture<Void> sendCommand(AdminCommand command, Duration timeout) {
-        return sendCommand(command, environment.loop().getNanoTime(), timeout);
+        return sendRequest(command, null, environment.loop().getNanoTime(), timeout)
+                .thenRun(() -> {});
     }
 
-    private CompletableFuture<Void> sendCommand(AdminCommand command, long startNanos, Duration timeout) {
+    private CompletableFuture<Void> sendFencedCommand(CommandOptions options, Supplier<AdminCommand> command) {
+        return sendFencedCommand(options, command, environment.loop().getNanoTime());
+    }
+
+    /** Calls {@code command} once the metadata is up to date. */
+    private CompletableFuture<Void> sendFencedCommand(
+            CommandOptions options, Supplier<AdminCommand> command, long startNanos) {
+        return sendRequest(READ_COMMAND, null, startNanos, options.timeout())
+                .thenCompose(reply -> {
+                    // Only a token from before the caller stopped waiting is below those of the caller's next commands.
+                    if (options.isAbandoned().getAsBoolean()) {
+                        throw new OrthantException(ErrorCode.TRANSPORT, "the client disconnected");
+                    }
+                    Long fencingToken = options.fencingToken() == null ? reply.fencingToken() : options.fencingToken();
+                    return sendRequest(command.get(), fencingToken, startNanos, options.timeout());
+                })
+                .thenRun(() -> {})
+                .exceptionallyCompose(failure -> options.fencingToken() == null
+                                && OrthantException.from(failure).getCode() == ErrorCode.STALE_FENCING_TOKEN
+                        ? sendFencedCommand(options, command, startNanos)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<AdminReply> sendRequest(
+            AdminCommand command, @Nullable Long fencingToken, long startNanos, Duration timeout) {
         if (resultsByRequestId.size() >= MAX_PENDING_COMMANDS) {
             throw new OrthantException(
                     ErrorCode.OVERLOADED, MAX_PENDING_COMMANDS + " admin operations are in progress");
         }
         long requestId = environment.random().nextLong();
-        CompletableFuture<Void> result = new CompletableFuture<>();
+        CompletableFuture<AdminReply> result = new CompletableFuture<>();
         resultsByRequestId.put(requestId, result);
-        resendCommand(requestId, command, startNanos, timeout);
+        resendCommand(requestId, command, fencingToken, startNanos, timeout);
         return result;
     }
 
-    private void resendCommand(long requestId, AdminCommand command, long startNanos, Duration timeout) {
-        CompletableFuture<Void> result = resultsByRequestId.get(requestId);
+    private void resendCommand(
+            long requestId, AdminCommand command, @Nullable Long fencingToken, long startNanos, Duration timeout) {
+        CompletableFuture<AdminReply> result = resultsByRequestId.get(requestId);
         if (result == null) {
             return;
         }
@@ -245,8 +277,10 @@ final class AdminClient implements ClusterAdmin {
             return;
         }
         sync.sendToController(
-                new AdminRequest(requestId, command, directory.getMetadata().version()));
-        environment.loop().schedule(RESEND_NANOS, () -> resendCommand(requestId, command, startNanos, timeout));
+                new AdminRequest(requestId, command, directory.getMetadata().version(), fencingToken));
+        environment
+                .loop()
+                .schedule(RESEND_NANOS, () -> resendCommand(requestId, command, fencingToken, startNanos, timeout));
     }
 
     private String describeTimeout(AdminCommand command, Duration timeout) {
@@ -262,11 +296,11 @@ final class AdminClient implements ClusterAdmin {
 
     private void handleReply(AdminReply reply) {
         directory.mergeDelta(reply.delta());
-        CompletableFuture<Void> result = resultsByRequestId.remove(reply.requestId());
+        CompletableFuture<AdminReply> result = resultsByRequestId.remove(reply.requestId());
         if (result != null && reply.errorCode() != null) {
             result.completeExceptionally(new OrthantException(reply.errorCode(), reply.detail()));
         } else if (result != null) {
-            result.complete(null);
+            result.complete(reply);
         }
     }
 

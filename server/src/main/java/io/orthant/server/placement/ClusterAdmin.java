@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Operations on the cluster as a whole. Any thread may call them on any node. Futures complete on the event loop, and
- * fail with {@code OrthantException}. Repeating an operation, also after a timeout, is safe.
+ * fail with {@code OrthantException}. Repeating an operation, also after a timeout, is safe. One that takes {@link
+ * CommandOptions} never undoes another that started after its caller had stopped waiting.
  */
 public interface ClusterAdmin {
     /**
@@ -40,26 +41,52 @@ public interface ClusterAdmin {
     /** Makes {@code atId}, a multiple of 65,536, a range bound. */
     CompletableFuture<Void> split(long atId, Duration timeout);
 
+    /**
+     * Brings {@link ClusterView#getMetadata} up to date, and returns a token for {@link CommandOptions} that outranks all
+     * earlier ones. It is null if the controller runs a release without fencing.
+     */
+    CompletableFuture<@Nullable Long> issueFencingToken(Duration timeout);
+
     /** Replaces a range's voter on {@code fromNodeId} with one on {@code toNodeId}. */
-    CompletableFuture<Void> move(long rangeId, String fromNodeId, String toNodeId, Duration timeout);
+    CompletableFuture<Void> move(long rangeId, String fromNodeId, String toNodeId, CommandOptions options);
+
+    default CompletableFuture<Void> move(long rangeId, String fromNodeId, String toNodeId, Duration timeout) {
+        return move(rangeId, fromNodeId, toNodeId, CommandOptions.ofTimeout(timeout));
+    }
 
     /** Moves all replicas off a node and completes once it has none. The drain continues after a timeout. */
-    CompletableFuture<Void> drainNode(String nodeId, Duration timeout);
+    CompletableFuture<Void> drainNode(String nodeId, CommandOptions options);
+
+    default CompletableFuture<Void> drainNode(String nodeId, Duration timeout) {
+        return drainNode(nodeId, CommandOptions.ofTimeout(timeout));
+    }
 
     /** Ends a drain, so that the node receives replicas again. */
-    CompletableFuture<Void> resumeNode(String nodeId, Duration timeout);
+    CompletableFuture<Void> resumeNode(String nodeId, CommandOptions options);
+
+    default CompletableFuture<Void> resumeNode(String nodeId, Duration timeout) {
+        return resumeNode(nodeId, CommandOptions.ofTimeout(timeout));
+    }
 
     /** Drains a node, which may be dead, and then deletes it from the member list. */
-    CompletableFuture<Void> removeNode(String nodeId, Duration timeout);
+    CompletableFuture<Void> removeNode(String nodeId, CommandOptions options);
+
+    default CompletableFuture<Void> removeNode(String nodeId, Duration timeout) {
+        return removeNode(nodeId, CommandOptions.ofTimeout(timeout));
+    }
 
     /** Checks whether every range stays available if {@code nodeId} stops now. Needs no controller. */
     CompletableFuture<StopSafety> checkSafeToStop(String nodeId);
 
     /**
      * Brings {@link ClusterView#getMetadata} up to date, calls {@code newValue} on the loop, and sets {@code key} to the
-     * result unless another call has changed it meanwhile. Null removes it. On completion the view shows which call won.
+     * result. Null removes it. If another call changes the key meanwhile, these steps are repeated.
      */
-    CompletableFuture<Void> updateMetadata(String key, Supplier<@Nullable String> newValue, Duration timeout);
+    CompletableFuture<Void> updateMetadata(String key, Supplier<@Nullable String> newValue, CommandOptions options);
+
+    default CompletableFuture<Void> updateMetadata(String key, Supplier<@Nullable String> newValue, Duration timeout) {
+        return updateMetadata(key, newValue, CommandOptions.ofTimeout(timeout));
+    }
 
     /** Sends this node's metadata to all members, and returns those that have not stored it within {@code timeout}. */
     CompletableFuture<List<String>> storeMetadataOnAllNodes(Duration timeout);

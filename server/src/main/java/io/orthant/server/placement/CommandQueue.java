@@ -57,13 +57,15 @@ final class CommandQueue {
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
+    private final CommandFence fence;
     private final Map<Long, PendingCommand> pendingByRequestId = new LinkedHashMap<>();
     private final LinkedHashMap<Long, AdminReply> repliesByRequestId = new LinkedHashMap<>();
 
-    CommandQueue(Environment environment, Transport transport, Directory directory) {
+    CommandQueue(Environment environment, Transport transport, Directory directory, CommandFence fence) {
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
+        this.fence = fence;
     }
 
     boolean isEmpty() {
@@ -96,12 +98,12 @@ final class CommandQueue {
             try {
                 DirectoryDelta delta = step.advanceCommand(command);
                 if (delta != null) {
-                    sendReply(command, new AdminReply(requestId, null, "", delta));
+                    sendReply(command, new AdminReply(requestId, null, "", delta, fence.issueToken()));
                 }
             } catch (OrthantException e) {
                 ErrorCode code = e.getCode();
                 DirectoryDelta delta = directory.createPartialDelta(RangeDescriptor.SYSTEM_INTERVAL, Long.MAX_VALUE);
-                sendReply(command, new AdminReply(requestId, code, e.getDetail(), delta));
+                sendReply(command, new AdminReply(requestId, code, e.getDetail(), delta, null));
             }
         }
     }

@@ -80,9 +80,10 @@ final class Controller {
         nodes = new NodeTracker(environment, transport, directory, term);
         ranges = new RangeTracker(environment, transport, directory, nodes);
         writer = new MetadataWriter(systemReplica, term, this::scheduleRound);
-        commands = new CommandQueue(environment, transport, directory);
-        nodeCommands = new NodeCommands(directory, nodes, ranges, writer);
-        rangeCommands = new RangeCommands(environment, transport, directory, nodes, ranges);
+        CommandFence fence = new CommandFence(environment.random());
+        commands = new CommandQueue(environment, transport, directory, fence);
+        nodeCommands = new NodeCommands(directory, nodes, ranges, writer, fence);
+        rangeCommands = new RangeCommands(environment, transport, directory, nodes, ranges, fence);
         planner = new Planner(environment, transport, directory, ranges, rangeCommands, splitPolicy);
         startNanos = environment.loop().getNanoTime();
         lastPeriodNanos = startNanos;

@@ -18,14 +18,17 @@ final class NodeCommands {
     private final NodeTracker nodes;
     private final RangeTracker ranges;
     private final MetadataWriter writer;
+    private final CommandFence fence;
     private int expectedNodeCount = Integer.MAX_VALUE;
     private IdType idType = IdType.INTEGER;
 
-    NodeCommands(Directory directory, NodeTracker nodes, RangeTracker ranges, MetadataWriter writer) {
+    NodeCommands(
+            Directory directory, NodeTracker nodes, RangeTracker ranges, MetadataWriter writer, CommandFence fence) {
         this.directory = directory;
         this.nodes = nodes;
         this.ranges = ranges;
         this.writer = writer;
+        this.fence = fence;
     }
 
     /** Before all expected nodes have joined, replicas would be chosen without knowing all zones. */
@@ -62,37 +65,53 @@ final class NodeCommands {
         }
     }
 
-    /** A failed comparison rewrites the current value, which proves that no other controller has replaced this one. */
+    /** Without a change it rewrites the current value, which proves that no other controller has replaced this one. */
     boolean compareAndSetMetadata(PendingCommand pending, AdminCommand.CompareAndSetMetadata command) {
+        if (pending.completedWriteCount > 0) {
+            return true;
+        }
+        String key = MetadataKeys.USER_PREFIX + command.key();
+        Long fencingToken = pending.request.fencingToken();
         String currentValue = directory.getUserMetadata().get(command.key());
-        String value = Objects.equals(currentValue, command.expectedValue()) ? command.value() : currentValue;
-        if (pending.completedWriteCount == 0
-                && currentValue == null
-                && value != null
-                && directory.getUserMetadata().size() >= MAX_USER_METADATA_ENTRIES) {
+        boolean isAdmitted = fence.tryAdmit(key, fencingToken);
+        String value =
+                isAdmitted && Objects.equals(currentValue, command.expectedValue()) ? command.value() : currentValue;
+        // A command whose value is in place has succeeded: an earlier controller may have written it without replying.
+        if (fencingToken != null && !Objects.equals(value, command.value())) {
+            throw CommandFence.createStaleError();
+        }
+        if (currentValue == null && value != null && directory.getUserMetadata().size() >= MAX_USER_METADATA_ENTRIES) {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the cluster holds at most " + MAX_USER_METADATA_ENTRIES + " metadata entries");
         }
-        return writeOnce(pending, 0, MetadataKeys.USER_PREFIX + command.key(), value);
+        return writeOnce(pending, 0, key, value);
     }
 
     boolean resumeNode(PendingCommand pending, AdminCommand.Resume command) {
         requireMember(command.nodeId());
-        return writeOnce(pending, 0, MetadataKeys.getNodeKey(command.nodeId()), null);
+        if (pending.completedWriteCount == 0 && directory.isRemoved(command.nodeId())) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "node " + command.nodeId()
+                            + " was removed; it joins again when it starts with an empty data directory");
+        }
+        return writeFenced(pending, 0, MetadataKeys.getNodeKey(command.nodeId()), null);
     }
 
     boolean drainNode(PendingCommand pending, AdminCommand.Drain command) {
         String nodeId = command.nodeId();
         String key = MetadataKeys.getNodeKey(nodeId);
         if (directory.isRemoved(nodeId)) {
+            // An older removal must not reach a new node of this name.
+            fence.tryAdmit(key, pending.request.fencingToken());
             return true;
         }
         requireMember(nodeId);
         if (pending.completedWriteCount == 0 && !writer.isWriting()) {
             requireSpareNodes(nodeId);
         }
-        if (!writeOnce(pending, 0, key, MetadataKeys.DRAINING)) {
+        if (!writeFenced(pending, 0, key, MetadataKeys.DRAINING)) {
             return false;
         }
         if (!directory.isDraining(nodeId)) {
@@ -100,7 +119,7 @@ final class NodeCommands {
         }
         return !ranges.findNodesWithReplicas().contains(nodeId)
                 && (!command.removesNode()
-                        || writeOnce(pending, 1, key, MetadataKeys.getRemovedValue(nodes.getBootId(nodeId))));
+                        || writeFenced(pending, 1, key, MetadataKeys.getRemovedValue(nodes.getBootId(nodeId))));
     }
 
     /** A drain never lowers the number of replicas. */
@@ -124,6 +143,13 @@ final class NodeCommands {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST, "node_id " + nodeId + " is not a member of the cluster");
         }
+    }
+
+    private boolean writeFenced(PendingCommand pending, int writeIndex, String key, @Nullable String value) {
+        if (pending.completedWriteCount == writeIndex) {
+            fence.admit(key, pending.request.fencingToken());
+        }
+        return writeOnce(pending, writeIndex, key, value);
     }
 
     /** Performs the command's write number {@code writeIndex} and returns whether it is acknowledged. */

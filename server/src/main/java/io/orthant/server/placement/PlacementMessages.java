@@ -2,6 +2,7 @@ package io.orthant.server.placement;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.placement.policy.SplitReason;
 import io.orthant.server.transport.Transport.JoinMessage;
 import java.util.List;
@@ -133,8 +134,17 @@ public final class PlacementMessages {
     /** The sender's disk has that metadata or newer. {@code memberNodeIds} reveals members that the requester lacks. */
     public record StoreMetadataReply(long roundId, List<String> memberNodeIds) {}
 
-    public record AdminRequest(long requestId, AdminCommand command, long metadataVersion) {}
+    public record AdminRequest(
+            long requestId,
+            AdminCommand command,
+            long metadataVersion,
+            @OptionalField(1) @Nullable Long fencingToken) {}
 
-    /** Sent once the command has ended; {@code errorCode} is null if it succeeded. */
-    public record AdminReply(long requestId, @Nullable ErrorCode errorCode, String detail, DirectoryDelta delta) {}
+    /** Sent once the command has ended; {@code errorCode} is null if it succeeded, and it then has a new {@code fencingToken}. */
+    public record AdminReply(
+            long requestId,
+            @Nullable ErrorCode errorCode,
+            String detail,
+            DirectoryDelta delta,
+            @OptionalField(1) @Nullable Long fencingToken) {}
 }

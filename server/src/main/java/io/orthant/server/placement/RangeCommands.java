@@ -53,6 +53,7 @@ final class RangeCommands {
     private final Directory directory;
     private final NodeTracker nodes;
     private final RangeTracker ranges;
+    private final CommandFence fence;
 
     /** What the pending commands need; collected anew in each round. */
     private final Map<Long, NavigableSet<Long>> boundsByRangeId = new TreeMap<>();
@@ -64,12 +65,18 @@ final class RangeCommands {
     private long importQuietEndNanos;
 
     RangeCommands(
-            Environment environment, Transport transport, Directory directory, NodeTracker nodes, RangeTracker ranges) {
+            Environment environment,
+            Transport transport,
+            Directory directory,
+            NodeTracker nodes,
+            RangeTracker ranges,
+            CommandFence fence) {
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
         this.nodes = nodes;
         this.ranges = ranges;
+        this.fence = fence;
         operatorQuietEndNanos = environment.loop().getNanoTime();
         importQuietEndNanos = operatorQuietEndNanos;
         lastPreparedNanos = operatorQuietEndNanos;
@@ -154,7 +161,9 @@ final class RangeCommands {
         if (running != null && running.reason() == Reason.ADMIN) {
             return false;
         }
+        String subject = "range/" + command.rangeId();
         if (pending.targetVoters == null) {
+            fence.admit(subject, pending.request.fencingToken());
             pending.targetVoters = selectVoters(range, command);
         }
         List<String> voters = pending.targetVoters;
@@ -166,6 +175,7 @@ final class RangeCommands {
         if (nodes.getCondition(command.toNodeId()) != Condition.ACTIVE) {
             throw new OrthantException(ErrorCode.CONFLICT, "to_node " + command.toNodeId() + " is down or draining");
         }
+        fence.admit(subject, pending.request.fencingToken());
         String leaderNodeId = voters.contains(range.getLeaderNodeId()) ? range.getLeaderNodeId() : command.toNodeId();
         ranges.startAssignment(new Assignment(command.rangeId(), voters, leaderNodeId, Reason.ADMIN));
         return false;

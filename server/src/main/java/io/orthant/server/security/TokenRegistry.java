@@ -6,6 +6,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.security.TokenTable.StoredToken;
 import io.orthant.server.transport.Transport;
@@ -105,7 +106,7 @@ public final class TokenRegistry {
 
     /** Stores the hash of {@code token}, which comes from {@link #generateToken()}. */
     public CompletableFuture<Void> addToken(
-            String name, String token, Collection<Role> roles, @Nullable String tagPrefix, Duration timeout) {
+            String name, String token, Collection<Role> roles, @Nullable String tagPrefix, CommandOptions options) {
         String key = TokenTable.getKey(name, requireBootstrapHash());
         if (!NAME.matcher(name).matches()) {
             throw new OrthantException(
@@ -118,26 +119,34 @@ public final class TokenRegistry {
         Principal principal = new Principal(name, List.copyOf(new TreeSet<>(roles)), createdAt.toString(), tagPrefix);
         String hash = hashToken(token);
         long startNanos = loop.getNanoTime();
-        return admin.updateMetadata(key, () -> encodeCreation(key, hash, principal), timeout)
+        return admin.updateMetadata(key, () -> encodeCreation(key, hash, principal), options)
                 .thenCompose(_ -> {
                     TokenTable table = getTable();
                     StoredToken stored = table.findToken(key);
                     if (stored == null || !stored.sha256().equals(hash)) {
                         throw createNameConflict(name);
                     }
-                    table.listExpiredKeys().forEach(expiredKey -> deleteIfExpired(expiredKey, timeout));
-                    return storeOnAllNodes(CREATION_STORE_TIMEOUT, startNanos, timeout);
+                    table.listExpiredKeys().forEach(expiredKey -> deleteIfExpired(expiredKey, options.timeout()));
+                    return storeOnAllNodes(CREATION_STORE_TIMEOUT, startNanos, options.timeout());
                 })
                 .thenRun(() -> {});
     }
 
+    public CompletableFuture<Void> addToken(
+            String name, String token, Collection<Role> roles, @Nullable String tagPrefix, Duration timeout) {
+        return addToken(name, token, roles, tagPrefix, CommandOptions.ofTimeout(timeout));
+    }
+
     /** Revokes a token, and returns the IDs of the nodes that have not stored the revocation yet. */
-    public CompletableFuture<List<String>> revokeToken(String name, Duration timeout) {
+    public CompletableFuture<List<String>> revokeToken(String name, CommandOptions options) {
         String key = TokenTable.getKey(name, requireBootstrapHash());
         long startNanos = loop.getNanoTime();
-        // Only a revocation changes a valid token, so this one has nothing left to do if another change wins.
-        return admin.updateMetadata(key, () -> encodeRevocation(key, name), timeout)
-                .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, timeout));
+        return admin.updateMetadata(key, () -> encodeRevocation(key, name), options)
+                .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout()));
+    }
+
+    public CompletableFuture<List<String>> revokeToken(String name, Duration timeout) {
+        return revokeToken(name, CommandOptions.ofTimeout(timeout));
     }
 
     private String encodeCreation(String key, String hash, Principal principal) {

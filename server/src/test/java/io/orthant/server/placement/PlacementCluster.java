@@ -38,7 +38,7 @@ final class PlacementCluster {
     static final long CHUNK = 1 << IdInterval.CHUNK_BITS;
 
     private static final RecordCodec CODEC =
-            new RecordCodec(Stream.concat(PlacementMessages.TYPES.stream(), ReplicaMessages.TYPES.stream())
+            RecordCodec.createExtensible(Stream.concat(PlacementMessages.TYPES.stream(), ReplicaMessages.TYPES.stream())
                     .toList());
 
     record TestNode(SimulatedMachine machine, SimulatedProcess process, ReplicaHost replicas, Placement placement) {}

@@ -13,6 +13,7 @@ import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -165,7 +166,7 @@ class RetentionScenarioTest {
 
     private void setRule(String prefix, Long maxIdleSeconds) {
         awaitResult(new RetentionRules(getCore().getView(), getCore().getAdmin())
-                .setRule(prefix, maxIdleSeconds, Scenario.TIMEOUT));
+                .setRule(prefix, maxIdleSeconds, CommandOptions.ofTimeout(Scenario.TIMEOUT)));
     }
 
     private void updateTag(Kind kind, String tag, long... userIds) {

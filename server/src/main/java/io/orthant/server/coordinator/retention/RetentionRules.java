@@ -6,6 +6,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.RetentionRule;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.CommandOptions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,18 +30,17 @@ public final class RetentionRules {
     }
 
     /** Creates or replaces the rule of {@code prefix}, or deletes it if {@code maxIdleSeconds} is null. */
-    public CompletableFuture<Void> setRule(String prefix, @Nullable Long maxIdleSeconds, Duration timeout) {
+    public CompletableFuture<Void> setRule(String prefix, @Nullable Long maxIdleSeconds, CommandOptions options) {
         if (prefix.isEmpty()) {
             throw new OrthantException(ErrorCode.INVALID_REQUEST, "prefix: an empty prefix would expire every tag");
         }
-        // If a concurrent call wins, this one counts as ordered before it.
-        return admin.updateMetadata(KEY_PREFIX + prefix, () -> encodeRule(prefix, maxIdleSeconds), timeout);
+        return admin.updateMetadata(KEY_PREFIX + prefix, () -> encodeRule(prefix, maxIdleSeconds), options);
     }
 
     /** Returns the rules with every change that was acknowledged before this call. It needs the controller. */
     public CompletableFuture<List<RetentionRule>> fetchRules(Duration timeout) {
-        // No rule has this key, so the update only brings the metadata up to date.
-        return admin.updateMetadata(KEY_PREFIX, () -> null, timeout).thenApply(_ -> listKnownRules());
+        // The token is not needed, but its issue brings the metadata up to date.
+        return admin.issueFencingToken(timeout).thenApply(_ -> listKnownRules());
     }
 
     /** Returns the rules as this node last heard of them, sorted by prefix. */

@@ -7,6 +7,7 @@ import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.NodeInfo;
 import io.orthant.client.api.NodesResponse;
+import io.orthant.client.api.PreparedCommand;
 import io.orthant.client.api.StopSafety;
 import io.orthant.raft.Member;
 import io.orthant.server.http.exchange.Endpoint;
@@ -18,6 +19,7 @@ import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.placement.RangeLoad;
 import io.orthant.server.replica.RangeDescriptor;
@@ -28,12 +30,18 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's layout, and the operations that change it. */
 public final class ClusterEndpoints {
     interface Command {
         CompletableFuture<?> start(Parameters parameters, Duration timeout);
+    }
+
+    /** A command that could undo a later one if it were delayed. */
+    interface FencedCommand {
+        CompletableFuture<?> start(Parameters parameters, CommandOptions options);
     }
 
     private record RangesResponse(List<RangeStatus> ranges) {}
@@ -109,7 +117,7 @@ public final class ClusterEndpoints {
                         "split",
                         (parameters, timeout) -> admin.split(parameters.require(Fields.AT_ID), timeout),
                         Fields.AT_ID),
-                createCommand("move", this::moveRange, Fields.RANGE_ID, Fields.FROM_NODE, Fields.TO_NODE),
+                createFencedCommand(admin, "move", this::moveRange, Fields.RANGE_ID, Fields.FROM_NODE, Fields.TO_NODE),
                 createNodeCommand("drain", admin::drainNode),
                 createNodeCommand("resume", admin::resumeNode),
                 createNodeCommand("remove", admin::removeNode));
@@ -119,9 +127,31 @@ public final class ClusterEndpoints {
         return Endpoint.ofApi(path, Role.COUNT, Input.QUERY_STRING, List.of(), Execution.BLOCKING, _ -> listing.get());
     }
 
-    private static Endpoint createNodeCommand(String name, BiFunction<String, Duration, CompletableFuture<?>> command) {
-        return createCommand(
-                name, (parameters, timeout) -> command.apply(parameters.require(NODE_ID), timeout), NODE_ID);
+    private Endpoint createNodeCommand(String name, BiFunction<String, CommandOptions, CompletableFuture<?>> command) {
+        return createFencedCommand(
+                admin, name, (parameters, options) -> command.apply(parameters.require(NODE_ID), options), NODE_ID);
+    }
+
+    /** With {@code prepare}, the endpoint changes nothing, and returns the {@code fencing_token} for the command. */
+    static Endpoint createFencedCommand(ClusterAdmin admin, String name, FencedCommand command, Field<?>... fields) {
+        return Endpoint.ofApi(
+                "/admin/" + name,
+                Role.ADMIN,
+                Input.JSON,
+                Stream.concat(Stream.of(fields), Stream.of(Fields.PREPARE, Fields.FENCING_TOKEN))
+                        .toList(),
+                Execution.AUDITED,
+                request -> {
+                    Parameters parameters = request.getParameters();
+                    Duration timeout = request.getTimeout(DEFAULT_ADMIN_TIMEOUT);
+                    return parameters.getOrDefault(Fields.PREPARE, false)
+                            ? admin.issueFencingToken(timeout)
+                                    .thenApply(token -> new PreparedCommand(token == null ? null : token.toString()))
+                            : command.start(
+                                    parameters,
+                                    new CommandOptions(
+                                            timeout, parameters.find(Fields.FENCING_TOKEN), request::isDisconnected));
+                });
     }
 
     static Endpoint createCommand(String name, Command command, Field<?>... fields) {
@@ -134,12 +164,12 @@ public final class ClusterEndpoints {
                 request -> command.start(request.getParameters(), request.getTimeout(DEFAULT_ADMIN_TIMEOUT)));
     }
 
-    private CompletableFuture<?> moveRange(Parameters parameters, Duration timeout) {
+    private CompletableFuture<?> moveRange(Parameters parameters, CommandOptions options) {
         return admin.move(
                 parameters.require(Fields.RANGE_ID),
                 parameters.require(Fields.FROM_NODE),
                 parameters.require(Fields.TO_NODE),
-                timeout);
+                options);
     }
 
     private CompletableFuture<?> listRanges() {

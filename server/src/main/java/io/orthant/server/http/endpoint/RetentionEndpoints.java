@@ -6,6 +6,7 @@ import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
 import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.security.Role;
 import java.util.List;
 
@@ -13,7 +14,7 @@ import java.util.List;
 public final class RetentionEndpoints {
     private RetentionEndpoints() {}
 
-    public static List<Endpoint> listEndpoints(RetentionRules rules) {
+    public static List<Endpoint> listEndpoints(RetentionRules rules, ClusterAdmin admin) {
         return List.of(
                 Endpoint.ofApi(
                         "/admin/retention",
@@ -23,10 +24,11 @@ public final class RetentionEndpoints {
                         Execution.INLINE,
                         request -> rules.fetchRules(request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT))
                                 .thenApply(RetentionResponse::new)),
-                ClusterEndpoints.createCommand(
+                ClusterEndpoints.createFencedCommand(
+                        admin,
                         "retention",
-                        (parameters, timeout) -> rules.setRule(
-                                parameters.require(Fields.PREFIX), parameters.find(Fields.MAX_IDLE_SECONDS), timeout),
+                        (parameters, options) -> rules.setRule(
+                                parameters.require(Fields.PREFIX), parameters.find(Fields.MAX_IDLE_SECONDS), options),
                         Fields.PREFIX,
                         Fields.MAX_IDLE_SECONDS));
     }

@@ -7,9 +7,10 @@ import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 /** Creates, lists and revokes API tokens. */
 public final class TokenEndpoints {
     private final TokenRegistry tokens;
+    private final ClusterAdmin admin;
 
-    public TokenEndpoints(TokenRegistry tokens) {
+    public TokenEndpoints(TokenRegistry tokens, ClusterAdmin admin) {
         this.tokens = tokens;
+        this.admin = admin;
     }
 
     public List<Endpoint> listEndpoints() {
@@ -38,12 +41,12 @@ public final class TokenEndpoints {
                         List.of(),
                         Execution.AUDITED,
                         _ -> CompletableFuture.completedFuture(Map.of("tokens", tokens.listPrincipals()))),
-                ClusterEndpoints.createCommand(
-                        "tokens", this::createToken, Fields.NAME, Fields.ROLES, Fields.TAG_PREFIX),
-                ClusterEndpoints.createCommand("tokens/revoke", this::revokeToken, Fields.NAME));
+                ClusterEndpoints.createFencedCommand(
+                        admin, "tokens", this::createToken, Fields.NAME, Fields.ROLES, Fields.TAG_PREFIX),
+                ClusterEndpoints.createFencedCommand(admin, "tokens/revoke", this::revokeToken, Fields.NAME));
     }
 
-    private CompletableFuture<?> createToken(Parameters parameters, Duration timeout) {
+    private CompletableFuture<?> createToken(Parameters parameters, CommandOptions options) {
         List<Role> roles = parameters.require(Fields.ROLES);
         if (roles.isEmpty()) {
             throw Parameters.createError("roles: expected at least one role but found none");
@@ -57,11 +60,11 @@ public final class TokenEndpoints {
                     "tag_prefix: it limits only the role write, so roles must include write and not admin");
         }
         String token = TokenRegistry.generateToken();
-        return tokens.addToken(parameters.require(Fields.NAME), token, roles, tagPrefix, timeout)
+        return tokens.addToken(parameters.require(Fields.NAME), token, roles, tagPrefix, options)
                 .thenApply(_ -> new CreatedToken(token));
     }
 
-    private CompletableFuture<?> revokeToken(Parameters parameters, Duration timeout) {
-        return tokens.revokeToken(parameters.require(Fields.NAME), timeout).thenApply(RevocationResponse::new);
+    private CompletableFuture<?> revokeToken(Parameters parameters, CommandOptions options) {
+        return tokens.revokeToken(parameters.require(Fields.NAME), options).thenApply(RevocationResponse::new);
     }
 }

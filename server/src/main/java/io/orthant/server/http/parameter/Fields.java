@@ -56,6 +56,8 @@ public final class Fields {
 
     public static final Field<Long> AT_ID = new Field<>("at_id", false, JsonValues::readId);
     public static final Field<Long> RANGE_ID = new Field<>("range_id", false, JsonValues::readId);
+    public static final Field<Boolean> PREPARE = Field.ofBoolean("prepare");
+    public static final Field<Long> FENCING_TOKEN = new Field<>("fencing_token", false, JsonValues::readId);
     public static final Field<String> FROM_NODE = Field.ofText("from_node");
     public static final Field<String> TO_NODE = Field.ofText("to_node");
     public static final Field<String> NODE_ID = Field.ofText("node_id");
