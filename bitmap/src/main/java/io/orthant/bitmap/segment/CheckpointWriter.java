@@ -4,6 +4,7 @@ import io.orthant.bitmap.rows.Renumbering;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.Checkpoint;
+import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.TagKey;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
@@ -76,7 +77,7 @@ public final class CheckpointWriter {
         if (!checkpoint.getVersion().hasTag(key)) {
             return TagRecord.DROPPED;
         }
-        int[] edits = checkpoint.readEdits(key);
+        EditSequence edits = checkpoint.readEdits(key);
         int addSeconds = checkpoint.getAddSeconds(key);
         return edits == null
                 ? TagRecord.ofRows(checkpoint.readRows(key), addSeconds)

@@ -2,12 +2,14 @@ package io.orthant.bitmap.segment;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Decodes consecutive records of one file. After {@link #readName}, the caller either reads or skips the record. */
 final class RecordReader {
@@ -94,20 +96,44 @@ final class RecordReader {
         });
     }
 
-    /** The inverse of {@link SegmentWriter#encodeEdit}. */
-    private int[] readEdits() throws CorruptSegmentException {
-        int remainingBytes = input.readLength();
-        if (remainingBytes == 0) {
-            return TagRecord.NO_EDITS;
+    /** Verifies all edits. The result reads all but the first slice again, and throws {@link UncheckedIOException} on damage. */
+    private EditSequence readEdits() throws CorruptSegmentException {
+        long byteCount = input.readVarint();
+        if (byteCount == 0) {
+            return EditSequence.EMPTY;
         }
-        int[] edits = new int[remainingBytes];
+        long endOffset = input.getOffset() + byteCount;
+        List<EditSequence.Slice> slices = new ArrayList<>();
+        for (int row = 0; input.getOffset() < endOffset; ) {
+            long fromOffset = input.getOffset();
+            int[] edits = decodeEdits(input, endOffset, row);
+            slices.add(new EditSequence.Slice(
+                    edits, slices.isEmpty() ? () -> edits : createEditReader(fromOffset, input.getOffset(), row)));
+            row = Math.max(edits[edits.length - 1], ~edits[edits.length - 1]);
+        }
+        return new EditSequence(slices);
+    }
+
+    private Supplier<int[]> createEditReader(long fromOffset, long toOffset, int previousRow) {
+        return () -> {
+            try {
+                return decodeEdits(input.openSlice(fromOffset, toOffset), toOffset, previousRow);
+            } catch (CorruptSegmentException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
+    /** The inverse of {@link SegmentWriter#encodeEdit}, for one slice. */
+    private static int[] decodeEdits(VerifiedInput source, long endOffset, int previousRow)
+            throws CorruptSegmentException {
+        int[] edits = new int[(int) Math.min(endOffset - source.getOffset(), EditSequence.MAX_SLICE_EDIT_COUNT)];
         int editCount = 0;
-        for (int row = 0; remainingBytes > 0; ) {
-            long code = input.readVarint();
-            remainingBytes -= ChecksummedOutput.getVarintBytes(code);
+        for (int row = previousRow; editCount < edits.length && source.getOffset() < endOffset; ) {
+            long code = source.readVarint();
             row = (row + (int) (code >>> 1)) & Integer.MAX_VALUE;
             edits[editCount++] = (code & 1) == 0 ? row : ~row;
         }
-        return Arrays.copyOf(edits, editCount);
+        return editCount == edits.length ? edits : Arrays.copyOf(edits, editCount);
     }
 }

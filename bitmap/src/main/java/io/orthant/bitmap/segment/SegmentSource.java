@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The files of one checkpoint of a range: a base file, then delta files from the oldest to the newest. Thread-safe. */
 public final class SegmentSource implements TagSource {
@@ -58,7 +60,7 @@ public final class SegmentSource implements TagSource {
 
     @Override
     public StoredTag readTag(TagKey key) {
-        TagRecord merged = TagRecord.ofEdits(TagRecord.NO_EDITS, 0);
+        TagRecord merged = TagRecord.ofEdits(EditSequence.EMPTY, 0);
         try {
             for (int index = files.size() - 1; index >= 0 && merged.kind() == TagRecord.Kind.EDITED; index--) {
                 TagRecord earlier = files.get(index).findRecord(key);
@@ -67,15 +69,10 @@ public final class SegmentSource implements TagSource {
         } catch (CorruptSegmentException e) {
             throw reportDamage(key, e);
         }
-        RowSet rows = merged.content().rows();
-        RowSet reportingRows = new RowSet(rows.getPartCount(), index -> {
-            try {
-                return rows.readPart(index);
-            } catch (UncheckedIOException e) {
-                throw e.getCause() instanceof CorruptSegmentException damage ? reportDamage(key, damage) : e;
-            }
-        });
-        return new StoredTag(reportingRows, merged.content().edits());
+        RowSet rows = readReporting(key, merged.content()::computeMembers);
+        return new StoredTag(
+                new RowSet(rows.getPartCount(), index -> readReporting(key, () -> rows.readPart(index))),
+                EditSequence.EMPTY);
     }
 
     @Override
@@ -86,6 +83,14 @@ public final class SegmentSource implements TagSource {
     @Override
     public void release() {
         files.forEach(SegmentFile::release);
+    }
+
+    private <T> T readReporting(TagKey key, Supplier<T> reader) {
+        try {
+            return reader.get();
+        } catch (UncheckedIOException e) {
+            throw e.getCause() instanceof CorruptSegmentException damage ? reportDamage(key, damage) : e;
+        }
     }
 
     private UnreadableTagException reportDamage(TagKey key, CorruptSegmentException damage) {

@@ -2,13 +2,16 @@ package io.orthant.bitmap.segment;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowDictionary;
+import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.TagKey;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Encodes one {@link SegmentFile} sequentially. */
 final class SegmentWriter {
@@ -74,16 +77,30 @@ final class SegmentWriter {
         output.finishFile();
     }
 
-    private void writeEdits(int[] edits) throws IOException {
-        long[] codes = new long[edits.length];
-        long byteCount = 0;
-        for (int editIndex = 0; editIndex < edits.length; editIndex++) {
-            codes[editIndex] = encodeEdit(editIndex == 0 ? 0 : edits[editIndex - 1], edits[editIndex]);
-            byteCount += ChecksummedOutput.getVarintBytes(codes[editIndex]);
+    /** Writes only the last edit of each row, so that merged delta files do not accumulate repeated edits. */
+    private void writeEdits(EditSequence edits) throws IOException {
+        EditSequence.LastEdits lastEdits = edits.resolveEdits();
+        long[] byteCount = {0};
+        try {
+            forEachCode(lastEdits, code -> byteCount[0] += ChecksummedOutput.getVarintBytes(code));
+            output.writeVarint(byteCount[0]);
+            forEachCode(lastEdits, code -> {
+                try {
+                    output.writeVarint(code);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
-        output.writeVarint(byteCount);
-        for (long code : codes) {
-            output.writeVarint(code);
-        }
+    }
+
+    private static void forEachCode(EditSequence.LastEdits edits, LongConsumer action) {
+        int[] previousEdit = {0};
+        edits.forEachEdit(edit -> {
+            action.accept(encodeEdit(previousEdit[0], edit));
+            previousEdit[0] = edit;
+        });
     }
 }

@@ -1,8 +1,8 @@
 package io.orthant.bitmap.segment;
 
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.StoredTag;
-import java.util.Arrays;
 
 /**
  * What one file, or several consecutive ones, say about a tag.
@@ -29,14 +29,13 @@ record TagRecord(Kind kind, StoredTag content, int addSeconds) {
     /** Set in the byte of the kind if {@code addSeconds} follows; otherwise that is 0. */
     static final int ADD_SECONDS_FLAG = 0x80;
 
-    static final int[] NO_EDITS = {};
-    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, NO_EDITS), 0);
+    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, EditSequence.EMPTY), 0);
 
     static TagRecord ofRows(RowSet rows, int addSeconds) {
-        return new TagRecord(Kind.REPLACED, new StoredTag(rows, NO_EDITS), addSeconds);
+        return new TagRecord(Kind.REPLACED, new StoredTag(rows, EditSequence.EMPTY), addSeconds);
     }
 
-    static TagRecord ofEdits(int[] edits, int addSeconds) {
+    static TagRecord ofEdits(EditSequence edits, int addSeconds) {
         return new TagRecord(Kind.EDITED, new StoredTag(RowSet.EMPTY, edits), addSeconds);
     }
 
@@ -45,9 +44,7 @@ record TagRecord(Kind kind, StoredTag content, int addSeconds) {
         if (later.kind != Kind.EDITED) {
             return later;
         }
-        int[] laterEdits = later.content.edits();
-        int[] edits = Arrays.copyOf(content.edits(), content.edits().length + laterEdits.length);
-        System.arraycopy(laterEdits, 0, edits, content.edits().length, laterEdits.length);
+        EditSequence edits = content.edits().concat(later.content.edits());
         return new TagRecord(
                 kind == Kind.EDITED ? kind : Kind.REPLACED, new StoredTag(content.rows(), edits), later.addSeconds);
     }

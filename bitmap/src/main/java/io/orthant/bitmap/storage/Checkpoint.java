@@ -45,15 +45,12 @@ public final class Checkpoint {
                 .toList();
     }
 
-    /**
-     * Returns a listed tag's edits since the last finished checkpoint, in the form of {@link StoredTag}, one per row and
-     * sorted by row. Returns null if the tag must be written whole.
-     */
-    public int @Nullable [] readEdits(TagKey key) {
+    /** Returns a listed tag's edits since the last finished checkpoint, or null if the tag must be written whole. */
+    public @Nullable EditSequence readEdits(TagKey key) {
         RangeContent content = version.getContent();
         long entry = content.directory.findEntry(key);
         return content.log.isSaved(Entries.getRewritePosition(entry))
-                ? StoredTag.normalizeEdits(content.log.readEdits(Entries.getEditPosition(entry)))
+                ? EditSequence.of(content.log.readEdits(Entries.getEditPosition(entry)))
                 : null;
     }
 

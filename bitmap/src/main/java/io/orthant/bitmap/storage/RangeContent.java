@@ -176,9 +176,7 @@ final class RangeContent {
         }
         StoredTag saved = Objects.requireNonNull(source).readTag(key);
         int[] unsavedEdits = log.readEdits(Entries.getEditPosition(directory.findEntry(key)));
-        int[] edits = Arrays.copyOf(saved.edits(), saved.edits().length + unsavedEdits.length);
-        System.arraycopy(unsavedEdits, 0, edits, saved.edits().length, unsavedEdits.length);
-        return new StoredTag(saved.rows(), edits).computeMembers();
+        return EditSequence.of(unsavedEdits).applyTo(saved.computeMembers());
     }
 
     /** Returns a function that removes the rows of deleted users and of the other half of a split. */

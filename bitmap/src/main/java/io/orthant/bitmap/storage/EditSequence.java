@@ -1,0 +1,172 @@
+package io.orthant.bitmap.storage;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.rows.RowSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The edits of one tag, oldest first; {@code row} adds a row and {@code ~row} removes it. A long sequence is read in slices and
+ * resolved for one part of a {@link RowSet} at a time, so it takes about 2 MiB of Java heap whatever its length.
+ */
+public final class EditSequence {
+    public static final int MAX_SLICE_EDIT_COUNT = 8192;
+
+    public static final EditSequence EMPTY = new EditSequence(List.of());
+
+    /** Up to this many edits are sorted at once, which takes 20 bytes for each. */
+    private static final int MAX_SORTED_EDIT_COUNT = 1 << 16;
+
+    private static final int PART_ROWS = RowSet.PART_TILES * IdSet.CHUNK_SIZE;
+
+    /** Consecutive edits, and the parts that they touch. */
+    public static final class Slice {
+        private final BitSet parts = new BitSet();
+        private final Supplier<int[]> reader;
+        private final int editCount;
+        private final int maxAddedRow;
+
+        /** @param reader returns the content of {@code edits}, which the slice does not keep */
+        public Slice(int[] edits, Supplier<int[]> reader) {
+            this.reader = reader;
+            editCount = edits.length;
+            int maxEdit = -1;
+            for (int edit : edits) {
+                parts.set(toRow(edit) / PART_ROWS);
+                maxEdit = Math.max(maxEdit, edit);
+            }
+            maxAddedRow = maxEdit;
+        }
+    }
+
+    private final List<Slice> slices;
+
+    public EditSequence(List<Slice> slices) {
+        this.slices = slices;
+    }
+
+    /** The caller must not change {@code edits} afterwards. */
+    public static EditSequence of(int[] edits) {
+        Slice[] slices = new Slice[Math.ceilDiv(edits.length, MAX_SLICE_EDIT_COUNT)];
+        Arrays.setAll(slices, index -> {
+            int fromIndex = index * MAX_SLICE_EDIT_COUNT;
+            Supplier<int[]> reader = () ->
+                    Arrays.copyOfRange(edits, fromIndex, Math.min(edits.length, fromIndex + MAX_SLICE_EDIT_COUNT));
+            return new Slice(reader.get(), reader);
+        });
+        return new EditSequence(List.of(slices));
+    }
+
+    /** Returns these edits followed by {@code later}. */
+    public EditSequence concat(EditSequence later) {
+        return slices.isEmpty()
+                ? later
+                : new EditSequence(
+                        Stream.concat(slices.stream(), later.slices.stream()).toList());
+    }
+
+    /** Returns the last edit of each row. Each pass over the result reads a long sequence again. */
+    public LastEdits resolveEdits() {
+        if (countEdits() <= MAX_SORTED_EDIT_COUNT) {
+            int[] sortedEdits = sortLastEdits();
+            return action -> {
+                for (int edit : sortedEdits) {
+                    action.accept(edit);
+                }
+            };
+        }
+        BitSet parts = new BitSet();
+        slices.forEach(slice -> parts.or(slice.parts));
+        return action -> parts.stream().forEach(part -> forEachLastEdit(part, action));
+    }
+
+    /** The last edit of each row of a sequence. */
+    public interface LastEdits {
+        /** Passes the edits to {@code action}, sorted by row. */
+        void forEachEdit(IntConsumer action);
+    }
+
+    /** Returns {@code rows} after these edits. */
+    RowSet applyTo(RowSet rows) {
+        if (slices.isEmpty()) {
+            return rows;
+        }
+        if (countEdits() <= MAX_SORTED_EDIT_COUNT) {
+            Changes changes = Changes.collect(resolveEdits());
+            return rows.subtract(RowSet.of(changes.removed)).unite(RowSet.of(changes.added));
+        }
+        int maxAddedRow =
+                slices.stream().mapToInt(slice -> slice.maxAddedRow).max().orElseThrow();
+        return new RowSet(Math.max(rows.getPartCount(), Math.floorDiv(maxAddedRow, PART_ROWS) + 1), part -> {
+            Changes changes = Changes.collect(action -> forEachLastEdit(part, action));
+            return IdSets.unite(IdSets.subtract(rows.readPart(part), changes.removed), changes.added);
+        });
+    }
+
+    private record Changes(IdSet added, IdSet removed) {
+        static Changes collect(LastEdits edits) {
+            IdSet.Builder added = new IdSet.Builder();
+            IdSet.Builder removed = new IdSet.Builder();
+            edits.forEachEdit(edit -> (edit < 0 ? removed : added).add(toRow(edit)));
+            return new Changes(added.build(), removed.build());
+        }
+    }
+
+    private long countEdits() {
+        long editCount = 0;
+        for (Slice slice : slices) {
+            editCount += slice.editCount;
+        }
+        return editCount;
+    }
+
+    private int[] sortLastEdits() {
+        int[] edits = new int[(int) countEdits()];
+        int offset = 0;
+        for (Slice slice : slices) {
+            System.arraycopy(slice.reader.get(), 0, edits, offset, slice.editCount);
+            offset += slice.editCount;
+        }
+        long[] order = new long[edits.length];
+        Arrays.setAll(order, index -> (long) toRow(edits[index]) << Integer.SIZE | index);
+        Arrays.sort(order);
+        int[] result = new int[edits.length];
+        int count = 0;
+        for (int index = 0; index < order.length; index++) {
+            if (index + 1 == order.length || order[index] >>> Integer.SIZE != order[index + 1] >>> Integer.SIZE) {
+                result[count++] = edits[(int) order[index]];
+            }
+        }
+        return Arrays.copyOf(result, count);
+    }
+
+    private void forEachLastEdit(int part, IntConsumer action) {
+        int firstRow = part * PART_ROWS;
+        BitSet editedOffsets = new BitSet();
+        long[] removedWords = new long[PART_ROWS / Long.SIZE];
+        for (Slice slice : slices) {
+            if (slice.parts.get(part)) {
+                for (int edit : slice.reader.get()) {
+                    if (toRow(edit) / PART_ROWS == part) {
+                        int offset = toRow(edit) - firstRow;
+                        editedOffsets.set(offset);
+                        long word = removedWords[offset >>> 6];
+                        removedWords[offset >>> 6] = edit < 0 ? word | 1L << offset : word & ~(1L << offset);
+                    }
+                }
+            }
+        }
+        editedOffsets.stream()
+                .forEach(offset -> action.accept(
+                        (removedWords[offset >>> 6] >>> offset & 1) == 0 ? firstRow + offset : ~(firstRow + offset)));
+    }
+
+    private static int toRow(int edit) {
+        return Math.max(edit, ~edit);
+    }
+}
