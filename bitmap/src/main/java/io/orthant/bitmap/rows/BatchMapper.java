@@ -4,6 +4,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -104,16 +105,17 @@ final class BatchMapper {
     }
 
     private void searchIds(UpdateBatch batch) {
-        Set<Long> denseChunks = scanBatch(batch);
+        Set<Long> certainChunks = new HashSet<>();
+        Set<Long> denseChunks = scanBatch(batch, certainChunks);
         if (!denseChunks.isEmpty()) {
-            dictionary.addDirectTiles(denseChunks);
-            scanBatch(batch);
+            dictionary.addDirectTiles(denseChunks, certainChunks);
+            scanBatch(batch, certainChunks);
         }
         lowerBounds = dictionary.getListedIds().base.findLowerBounds(searchedIds, searchedCount);
     }
 
-    /** Collects the IDs to search for, and returns the chunks that should get a direct tile. */
-    private Set<Long> scanBatch(UpdateBatch batch) {
+    /** Collects the IDs to search for, and returns the chunks that should get a direct tile. Adds those that are no guess to {@code certainChunks}. */
+    private Set<Long> scanBatch(UpdateBatch batch, Set<Long> certainChunks) {
         Set<Long> denseChunks = new TreeSet<>();
         searchedCount = 0;
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
@@ -123,6 +125,9 @@ final class BatchMapper {
                 }
                 if (assignsRows(update) && dictionary.isLikelyDense(chunk)) {
                     denseChunks.add(chunk.getChunkIndex());
+                    if (DensityPolicy.isDense(chunk, false)) {
+                        certainChunks.add(chunk.getChunkIndex());
+                    }
                 }
                 if (chunk.getCardinality() <= MAX_BATCHED_CARDINALITY) {
                     collectIds(chunk);

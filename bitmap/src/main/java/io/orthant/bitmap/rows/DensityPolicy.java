@@ -11,6 +11,9 @@ final class DensityPolicy {
     /** Leaves half of the rows for listed IDs, whatever the guesses. */
     static final int MAX_GUESSED_TILE_COUNT = TileMap.MAX_TILE_COUNT / 2;
 
+    /** A chunk that one update makes dense is no guess. This leaves 33 million rows for listed IDs. */
+    static final int MAX_DENSE_TILE_COUNT = TileMap.MAX_TILE_COUNT - 511;
+
     /** With more users, listing a chunk's IDs would take the memory of over 17 bitsets, to speed a count by under 4x. */
     private static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS / 4;
 
@@ -41,6 +44,9 @@ final class DensityPolicy {
 
     /** Judges a chunk by the IDs that one update adds: they are many and mostly new, or they continue dense IDs. */
     static boolean isLikelyDense(IdSet.Cursor ids, TileMap tiles, SortedIds base, long userCount) {
+        if (tiles.getTileCount() >= (isDense(ids, false) ? MAX_DENSE_TILE_COUNT : MAX_GUESSED_TILE_COUNT)) {
+            return false;
+        }
         boolean isCandidate = ids.getCardinality() >= MIN_GUESSED_CARDINALITY
                 || (tiles.findTile(ids.getChunkIndex() - 1) >= 0
                         && userCount >= (long) tiles.getDirectTileCount() * MIN_DENSE_CARDINALITY);

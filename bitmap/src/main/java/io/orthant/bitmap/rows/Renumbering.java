@@ -4,7 +4,6 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.kernel.Memory;
-import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,19 +13,25 @@ import java.util.stream.LongStream;
 
 /** A new dictionary for some rows of an old one, with direct tiles for the dense chunks and all other IDs in its sorted base. */
 public final class Renumbering implements AutoCloseable {
-    /** Bounds the IDs that are on the Java heap at a time. */
-    private static final int STEP_ROWS = 1 << 19;
+    /** With {@link #STEP_TILES}, it bounds the IDs that are on the Java heap at a time. */
+    private static final int STEP_LISTED_IDS = 1 << 16;
+
+    /** Up to 2 MiB as bitsets. Each step scans all appended IDs, so smaller steps would take minutes on thousands of sparse tiles. */
+    private static final int STEP_TILES = 256;
 
     private static final int PART_ROWS = RowSet.PART_TILES * TileMap.TILE_ROWS;
 
     private final RowDictionary original;
     private final RowDictionary dictionary;
 
-    /** For a tile that moves whole, the bitset of its kept rows; for another, the new row of each row, or -1. */
+    /** For a tile that moves whole, the bitset of its kept rows unless it keeps all; for another, a {@link RowTable}. */
     private final NativeBuffer tables;
 
     /** By old tile, the offset in {@link #tables}, or -1 if the tile keeps no row. */
     private final long[] tableOffsets;
+
+    /** The old tiles that keep all rows. */
+    private final BitSet fullTiles = new BitSet();
 
     /** By part of the new rows, the parts of the old rows that it takes rows from. */
     private final BitSet[] sourceParts;
@@ -40,7 +45,10 @@ public final class Renumbering implements AutoCloseable {
         LongStream.Builder denseChunks = LongStream.builder();
         long remainingCount = rows.countRows();
         for (long fromId = interval.firstId(); remainingCount > 0; ) {
-            long lastId = original.findLastId(fromId, STEP_ROWS) | (IdSet.CHUNK_SIZE - 1);
+            long lastId = Math.min(
+                            original.getTiles().findLastId(fromId, STEP_TILES),
+                            original.getListedIds().findLastId(fromId, STEP_LISTED_IDS))
+                    | (IdSet.CHUNK_SIZE - 1);
             IdSet ids = original.toIds(original.selectRowSet(new IdInterval(fromId, lastId))
                     .intersect(rows)
                     .collectRows());
@@ -63,10 +71,17 @@ public final class Renumbering implements AutoCloseable {
         Arrays.fill(tableOffsets, -1);
         sourceParts = new BitSet[Math.ceilDiv(tiles.getTileCount(), RowSet.PART_TILES)];
         Arrays.setAll(sourceParts, _ -> new BitSet());
-        long offset = 0;
+        long byteCount = 0;
         for (IdSet part : rows) {
             for (IdSet.Cursor tile = part.openCursor(); tile.next(); ) {
-                offset += appendTable(offset, tile);
+                tableOffsets[(int) tile.getChunkIndex()] = byteCount;
+                byteCount += computeTableBytes(tile);
+            }
+        }
+        tables.reallocate(0, byteCount);
+        for (IdSet part : rows) {
+            for (IdSet.Cursor tile = part.openCursor(); tile.next(); ) {
+                writeTable(tile);
             }
         }
     }
@@ -94,44 +109,52 @@ public final class Renumbering implements AutoCloseable {
         tables.release();
     }
 
-    /** Writes the table of a tile with the kept {@code rows} at {@code offset}, and returns its size. */
-    private int appendTable(long offset, IdSet.Cursor rows) {
+    private int computeTableBytes(IdSet.Cursor rows) {
+        if (findMovedTile((int) rows.getChunkIndex()) < 0) {
+            return RowTable.computeBytes(rows.getCardinality());
+        }
+        return rows.isFull() ? 0 : TileMap.TILE_ROWS / Byte.SIZE;
+    }
+
+    /** Writes the table of a tile with the kept {@code rows}. */
+    private void writeTable(IdSet.Cursor rows) {
         int oldTile = (int) rows.getChunkIndex();
         int newTile = findMovedTile(oldTile);
-        int byteCount = newTile >= 0 ? TileMap.TILE_ROWS / Byte.SIZE : TileMap.TILE_ROWS * Integer.BYTES;
-        tables.reserveBytes(offset, byteCount);
-        tableOffsets[oldTile] = offset;
-        long table = tables.getAddress() + offset;
-        if (newTile >= 0) {
+        if (newTile < 0) {
+            RowTable.writeTable(locateTable(rows), rows, row -> {
+                int newRow = findNewRow(row);
+                sourceParts[newRow / PART_ROWS].set(oldTile / RowSet.PART_TILES);
+                return newRow;
+            });
+            return;
+        }
+        sourceParts[newTile / RowSet.PART_TILES].set(oldTile / RowSet.PART_TILES);
+        if (rows.isFull()) {
+            fullTiles.set(oldTile);
+        } else {
             long[] words = new long[IdSet.WORD_COUNT];
             rows.setBits(words);
-            Memory.write(table, words);
-            sourceParts[newTile / RowSet.PART_TILES].set(oldTile / RowSet.PART_TILES);
-        } else {
-            Native.fill(table, byteCount, -1);
-            rows.forEachId(row -> {
-                int newRow = findNewRow((int) row);
-                Memory.putInt(table, (char) row, newRow);
-                sourceParts[newRow / PART_ROWS].set(oldTile / RowSet.PART_TILES);
-            });
+            Memory.write(locateTable(rows), words);
         }
-        return byteCount;
     }
 
     /** Returns those new numbers of {@code rows} that lie in {@code newPart}. */
     private IdSet mapPart(IdSet rows, int newPart) {
         Map<Integer, IdSet.Cursor> movedTiles = new TreeMap<>();
         for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
-            long table = findTable(tile);
+            if (tableOffsets[(int) tile.getChunkIndex()] < 0) {
+                continue;
+            }
+            long table = locateTable(tile);
             int newTile = findMovedTile((int) tile.getChunkIndex());
-            if (table != 0 && newTile < 0) {
+            if (newTile < 0) {
                 tile.forEachId(row -> {
-                    int newRow = Memory.getInt(table, (char) row);
+                    int newRow = RowTable.findNewRow(table, (char) row);
                     if (newRow >= 0 && newRow / PART_ROWS == newPart) {
                         sorter.addRow(newRow);
                     }
                 });
-            } else if (table != 0 && newTile / RowSet.PART_TILES == newPart) {
+            } else if (newTile / RowSet.PART_TILES == newPart) {
                 movedTiles.put(newTile, tile.copy());
             }
         }
@@ -140,15 +163,15 @@ public final class Renumbering implements AutoCloseable {
         return IdSets.unite(movedRows.build(), sorter.takeRows());
     }
 
-    /** Returns the address of an old tile's table, or 0. */
-    private long findTable(IdSet.Cursor tile) {
-        long offset = tableOffsets[(int) tile.getChunkIndex()];
-        return offset < 0 ? 0 : tables.getAddress() + offset;
+    private long locateTable(IdSet.Cursor tile) {
+        return tables.getAddress() + tableOffsets[(int) tile.getChunkIndex()];
     }
 
     private void moveTile(IdSet.Cursor tile, int newTile, IdSet.Builder target) {
-        long keptRows = findTable(tile);
-        if (tile.isArray()) {
+        long keptRows = locateTable(tile);
+        if (fullTiles.get((int) tile.getChunkIndex())) {
+            target.addChunk(newTile, tile);
+        } else if (tile.isArray()) {
             char[] values = new char[tile.getCardinality()];
             int count = 0;
             for (int index = 0; index < values.length; index++) {

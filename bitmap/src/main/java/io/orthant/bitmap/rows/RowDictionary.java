@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Maps the user IDs of one range, all integers or all strings, to dense row numbers. A chunk of dense integers is a tile of rows
@@ -90,7 +91,7 @@ public final class RowDictionary {
         UpdateBatch rows = new BatchMapper(this).mapBatch(batch, suppressed);
         Set<Long> fillingChunks = DensityPolicy.findFillingChunks(listed, previousCount, tiles);
         if (!fillingChunks.isEmpty()) {
-            addDirectTiles(fillingChunks);
+            addDirectTiles(fillingChunks, Set.of());
         }
         return rows;
     }
@@ -341,11 +342,21 @@ public final class RowDictionary {
         return DensityPolicy.isLikelyDense(ids, tiles, listed.base, userCount);
     }
 
-    /** IDs of {@code chunks} that are listed already keep their rows. */
-    void addDirectTiles(Set<Long> chunks) {
+    /** IDs of the ascending {@code chunks} that are listed already keep their rows. All but {@code denseChunks} are guesses. */
+    void addDirectTiles(Set<Long> chunks, Set<Long> denseChunks) {
         int oldTileCount = tiles.getTileCount();
-        int allowedCount = Math.max(0, DensityPolicy.MAX_GUESSED_TILE_COUNT - oldTileCount);
-        tiles = tiles.withChunks(chunks.stream().mapToLong(Long::longValue).limit(allowedCount));
+        LongStream.Builder allowedChunks = LongStream.builder();
+        int tileCount = oldTileCount;
+        for (long chunk : chunks) {
+            if (tileCount
+                    < (denseChunks.contains(chunk)
+                            ? DensityPolicy.MAX_DENSE_TILE_COUNT
+                            : DensityPolicy.MAX_GUESSED_TILE_COUNT)) {
+                allowedChunks.add(chunk);
+                tileCount++;
+            }
+        }
+        tiles = tiles.withChunks(allowedChunks.build());
         IdInterval ids = new IdInterval(
                 TileMap.toInterval(Collections.min(chunks)).firstId(),
                 TileMap.toInterval(Collections.max(chunks)).lastId());

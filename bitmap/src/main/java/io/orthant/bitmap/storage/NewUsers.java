@@ -3,9 +3,8 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.rows.RowSet;
-import java.util.Arrays;
+import io.orthant.bitmap.rows.TileBitsets;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the rows that a batch adds to any tag, so that the known users change once per batch instead of per tag. */
 final class NewUsers {
@@ -14,8 +13,8 @@ final class NewUsers {
 
     private final RangeContent content;
 
-    /** By tile, the rows that may be new. Empty until there is one. */
-    private long[] @Nullable [] candidates = new long[0][];
+    /** The rows that may be new. */
+    private final TileBitsets candidates = new TileBitsets();
 
     /** New rows that were looked up one by one. They may repeat. */
     private LongStream.Builder newRows = LongStream.builder();
@@ -30,15 +29,11 @@ final class NewUsers {
         long knownUsers = content.directory.getHandle(TagKey.KNOWN_USERS);
         while (rows.next()) {
             int tile = (int) rows.getChunkIndex();
-            long[] words = tile < candidates.length ? candidates[tile] : null;
+            long[] words = candidates.findWords(tile);
             if (words == null && rows.getCardinality() <= MAX_LOOKUP_COUNT) {
                 lookUpRows(knownUsers, rows);
             } else if (words == null && !isWholeTileKnown(knownUsers, tile)) {
-                if (tile >= candidates.length) {
-                    candidates = Arrays.copyOf(candidates, 2 * tile + 1);
-                }
-                words = new long[IdSet.WORD_COUNT];
-                candidates[tile] = words;
+                words = candidates.provideWords(tile);
             }
             if (words != null) {
                 rows.setBits(words);
@@ -48,22 +43,15 @@ final class NewUsers {
 
     /** Returns and forgets the collected rows that are not known. */
     IdSet takeRows() {
-        if (candidates.length == 0 && !hasNewRows) {
+        if (candidates.isEmpty() && !hasNewRows) {
             return IdSet.EMPTY;
         }
-        IdSet.Builder tiles = new IdSet.Builder();
-        for (int tile = 0; tile < candidates.length; tile++) {
-            long[] words = candidates[tile];
-            if (words != null) {
-                tiles.addChunk(tile, words);
-            }
-        }
         IdSet rows = IdSets.unite(
-                RowSet.of(tiles.build())
+                RowSet.of(candidates.takeRows())
                         .subtract(content.readRows(TagKey.KNOWN_USERS))
                         .collectRows(),
                 IdSet.of(newRows.build().toArray()));
-        candidates = new long[0][];
+
         newRows = LongStream.builder();
         hasNewRows = false;
         return rows;
