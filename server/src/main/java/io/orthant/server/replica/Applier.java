@@ -114,17 +114,9 @@ final class Applier {
         return growthBytes;
     }
 
-    long getProducerBytes() {
-        return state.getProducers().getByteCount();
-    }
-
-    /** Returns null if the range remembers the producer, or else the refusal of a node that admits no new one. */
-    @Nullable
-    Outcome checkKnownProducer(String producerId) {
-        if (isLent) {
-            return Outcome.BUSY;
-        }
-        return state.getProducers().hasProducer(producerId) ? null : Outcome.PRODUCER_LIMIT;
+    /** A worker may be changing the table, so the caller may only read its sizes and look up producers. */
+    ProducerTable getProducers() {
+        return state.getProducers();
     }
 
     WriteSampler getWriteSampler() {

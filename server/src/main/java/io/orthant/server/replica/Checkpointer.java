@@ -105,16 +105,20 @@ final class Checkpointer {
     private void trimLogs() {
         long dirtyBytes = 0;
         long retainedBytes = 0;
-        long producerBytes = 0;
+        long imageBytes = 0;
+        List<ProducerTable> producerTables = new ArrayList<>();
         for (Replica replica : host.getReplicas()) {
             RaftNode raft = replica.getRaft();
             raft.getLog().trimPrefix(Math.min(replica.getPersistence().getImageIndex(), raft.getRetainIndex()));
             dirtyBytes += replica.getDirtyBytes();
             retainedBytes += getRetainedBytes(replica);
-            producerBytes += replica.getApplier().getProducerBytes();
+            producerTables.add(replica.getApplier().getProducers());
+            RangeImage image = replica.getPersistence().getImage();
+            imageBytes += image == null ? 0 : image.estimateEncodedBytes();
         }
         memory.setUsedBytes(dirtyBytes);
-        memory.setProducerBytes(producerBytes);
+        memory.getProducerBudget().updateUsage(environment, producerTables);
+        host.getStore().setImageBytes(imageBytes);
         while (retainedBytes > memory.getRetentionLimit()) {
             Replica largest =
                     Collections.max(host.getReplicas(), Comparator.comparingLong(Checkpointer::getRetainedBytes));

@@ -4,35 +4,25 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Bounds the heap of logs and deltas until a checkpoint releases it, and of producer tables until they expire (I8). */
 final class MemoryBudget {
-    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
-
     /** One batch of the write-ahead log, limited to 2 GiB, must hold all unsaved entries and all producer tables. */
     private static final long MAX_HEAP_BYTES = 4L << 30;
-
-    private static final long MAX_PRODUCER_BYTES = 1 << 30;
-
-    /** Even the smallest heap remembers 50,000 producers. */
-    private static final long MIN_PRODUCER_BYTES = 8 << 20;
 
     /** Each checkpoint rewrites a delta file, so half of this doubled their CPU time (journal/bulk-pacing.md). */
     private static final long SMALL_HEAP_CHECKPOINT_BYTES = 64 << 20;
 
     private final long heapBytes;
-    private final long producerLimitBytes;
+    private final ProducerBudget producerBudget;
     private final DeltaBudget deltaBudget;
-    private long producerBytes;
     private long usedBytes;
     private boolean isDiskLow;
     private boolean isCheckingDisk;
 
     MemoryBudget(long heapBytes) {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
-        producerLimitBytes = Math.clamp(heapBytes / 6, MIN_PRODUCER_BYTES, MAX_PRODUCER_BYTES);
+        producerBudget = new ProducerBudget(heapBytes);
         deltaBudget = new DeltaBudget(this.heapBytes / 6);
     }
 
@@ -55,19 +45,8 @@ final class MemoryBudget {
         return Math.clamp(heapBytes / 128, 1 << 20, 16 << 20);
     }
 
-    /** The limit of all tables has the same reserves, in proportion, as {@code maxProducerCount} gives one table. */
-    boolean admitsNewProducer(int maxProducerCount) {
-        return producerBytes * Write.MAX_PRODUCER_COUNT < producerLimitBytes * maxProducerCount;
-    }
-
-    void setProducerBytes(long byteCount) {
-        boolean wasAdmitting = admitsNewProducer(Write.MAX_PRODUCER_COUNT);
-        producerBytes = byteCount;
-        if (wasAdmitting && !admitsNewProducer(Write.MAX_PRODUCER_COUNT)) {
-            LOGGER.warn(
-                    "The producer tables take {} bytes, so new producer IDs are refused until old ones expire; reuse clients, or raise the heap",
-                    byteCount);
-        }
+    ProducerBudget getProducerBudget() {
+        return producerBudget;
     }
 
     long getUsedBytes() {

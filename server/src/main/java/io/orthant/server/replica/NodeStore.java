@@ -98,6 +98,11 @@ final class NodeStore implements WriteAheadLog.Owner {
         return log.getStallNanos();
     }
 
+    /** The images of all replicas must fit in half of the log files, or rewriting the oldest would rotate the log without end. */
+    void setImageBytes(long imageBytes) {
+        log.setMinFileBytes(imageBytes / (MAX_LOG_FILE_COUNT / 2));
+    }
+
     boolean isPinningLog(long fileNumber) {
         return fileNumber <= log.getFileNumber() - MAX_LOG_FILE_COUNT;
     }

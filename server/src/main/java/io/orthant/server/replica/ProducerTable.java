@@ -1,15 +1,30 @@
 package io.orthant.server.replica;
 
+import io.netty.buffer.ByteBufUtil;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.RangeImage.Producer;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** The last sequence of each producer that wrote to a range. It is part of the replicated state. */
+/**
+ * The last sequence of each producer that wrote to a range. It is part of the replicated state. Its buckets are immutable
+ * arrays, so that the halves of a split and their images share them. One thread at a time may change it; any may read its
+ * sizes and look up a producer.
+ */
 final class ProducerTable {
     /** An hour above the documented 24. */
     private static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(25);
@@ -17,23 +32,85 @@ final class ProducerTable {
     /** An hour above the documented 30 days. Kafka keeps a stopped consumer's offsets for 7 by default. */
     private static final long LONG_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(30 * 24 + 1);
 
-    /** The heap of a map entry, its record and its string, besides the characters. */
-    private static final int ENTRY_OVERHEAD_BYTES = 128;
+    /** The heap of a record, its string and its entry in {@link ProducerList}'s intern table, besides the characters. */
+    private static final int ENTRY_OVERHEAD_BYTES = 144;
+
+    /** The references to a record in a bucket, in an older bucket of the last image, and in that image's list. */
+    private static final int REFERENCE_BYTES = 12;
+
+    /** The length of the ID, a sequence and a clock, as variable-length integers. */
+    private static final int ENCODED_OVERHEAD_BYTES = 10;
 
     private static final int RESERVED_PRODUCER_COUNT = Write.MAX_PRODUCER_COUNT / 10;
 
-    /** Least recently used first. */
-    private final LinkedHashMap<String, Producer> producers = new LinkedHashMap<>();
+    /** A write copies one bucket, which takes about 2 KB in a full table. */
+    private static final int BUCKET_COUNT = 256;
 
-    /** Likewise, the IDs that end with {@link Write#LONG_LIVED_PRODUCER_SUFFIX}. */
-    private final LinkedHashMap<String, Producer> longLivedProducers = new LinkedHashMap<>();
+    private static final Comparator<Producer> ID_ORDER = Comparator.comparing(Producer::producerId);
 
-    private final AtomicLong byteCount = new AtomicLong();
+    /** Each is sorted by {@link #ID_ORDER}. */
+    private final AtomicReferenceArray<Producer[]> buckets;
+
+    /** For each bucket, a clock value through which none of its records expires. */
+    private final long[] bucketExpiryMillis = new long[BUCKET_COUNT];
+
+    private final AtomicInteger producerCount = new AtomicInteger();
+    private final AtomicLong encodedBytes = new AtomicLong();
+    private final AtomicLong createdBytes = new AtomicLong();
+    private long expiryMillis;
     private long clockMillis;
 
+    /** Another table may hold the records through this clock value too. */
+    private volatile long sharedClockMillis;
+
     ProducerTable(List<Producer> producers, long clockMillis) {
-        producers.forEach(this::putProducer);
+        ProducerList list = ProducerList.copyOf(producers);
+        buckets = new AtomicReferenceArray<>(Objects.requireNonNullElseGet(list.findBuckets(), () -> toBuckets(list)));
+        producerCount.set(list.size());
+        encodedBytes.set(list.getEncodedBytes());
         this.clockMillis = clockMillis;
+        sharedClockMillis = clockMillis;
+    }
+
+    private static Producer[][] toBuckets(List<Producer> producers) {
+        Map<Integer, List<Producer>> groups =
+                producers.stream().collect(Collectors.groupingBy(producer -> toBucketIndex(producer.producerId())));
+        Producer[][] buckets = new Producer[BUCKET_COUNT][0];
+        groups.forEach((index, group) ->
+                buckets[index] = group.stream().sorted(ID_ORDER).toArray(Producer[]::new));
+        return buckets;
+    }
+
+    private static int toBucketIndex(String producerId) {
+        return Math.floorMod((producerId.hashCode() * 0x9E3779B9) >> Short.SIZE, BUCKET_COUNT);
+    }
+
+    static long estimateEncodedBytes(Producer producer) {
+        return ENCODED_OVERHEAD_BYTES + (long) ByteBufUtil.utf8Bytes(producer.producerId());
+    }
+
+    private static long estimateHeapBytes(long producerCount, long encodedBytes) {
+        return producerCount * (ENTRY_OVERHEAD_BYTES - ENCODED_OVERHEAD_BYTES) + encodedBytes;
+    }
+
+    /** Returns an estimate of the heap of the records in {@code tables}, in which equal records count once. */
+    static long countDistinctBytes(List<ProducerTable> tables) {
+        long byteCount = 0;
+        for (int index = 0; index < BUCKET_COUNT; index++) {
+            Set<Producer[]> visitedBuckets = Collections.newSetFromMap(new IdentityHashMap<>());
+            Set<Producer> visitedProducers = new HashSet<>();
+            for (ProducerTable table : tables) {
+                Producer[] bucket = table.buckets.get(index);
+                if (visitedBuckets.add(bucket)) {
+                    for (Producer producer : bucket) {
+                        if (visitedProducers.add(producer)) {
+                            byteCount += estimateHeapBytes(1, estimateEncodedBytes(producer));
+                        }
+                    }
+                }
+            }
+        }
+        return byteCount;
     }
 
     /**
@@ -60,17 +137,43 @@ final class ProducerTable {
     }
 
     List<Producer> getProducers() {
-        return Stream.concat(producers.values().stream(), longLivedProducers.values().stream())
-                .toList();
+        Producer[][] copy = new Producer[BUCKET_COUNT][];
+        Arrays.setAll(copy, buckets::get);
+        return new ProducerList(copy, producerCount.get(), encodedBytes.get());
     }
 
-    /** Returns an estimate of the heap. Any thread may call it. */
+    /** Returns an estimate of the heap of the records, as if no other table shared them. */
     long getByteCount() {
-        return byteCount.get();
+        return estimateHeapBytes(producerCount.get(), encodedBytes.get());
+    }
+
+    /** Returns the heap that the table takes besides its records. */
+    long getReferenceBytes() {
+        return (long) producerCount.get() * REFERENCE_BYTES;
+    }
+
+    long getEncodedBytes() {
+        return encodedBytes.get();
+    }
+
+    /** Returns the heap of the records that were created since the last call and replaced none, or a shared one. */
+    long takeCreatedBytes() {
+        return createdBytes.getAndSet(0);
+    }
+
+    /** Notes that a split has copied the table. */
+    void markShared() {
+        sharedClockMillis = clockMillis;
     }
 
     boolean hasProducer(String producerId) {
-        return selectMap(producerId).containsKey(producerId);
+        return findProducer(producerId) != null;
+    }
+
+    /** Returns whether the producer has a record that no other table holds, so that its next write takes no memory. */
+    boolean hasUnsharedRecord(String producerId) {
+        Producer producer = findProducer(producerId);
+        return producer != null && producer.clockMillis() > sharedClockMillis;
     }
 
     long getClockMillis() {
@@ -79,39 +182,81 @@ final class ProducerTable {
 
     void advanceClock(long elapsedMillis) {
         clockMillis += elapsedMillis;
-        removeExpired(producers, RETENTION_MILLIS);
-        removeExpired(longLivedProducers, LONG_RETENTION_MILLIS);
-    }
-
-    private void removeExpired(SequencedMap<String, Producer> map, long retentionMillis) {
-        while (!map.isEmpty() && map.firstEntry().getValue().clockMillis() < clockMillis - retentionMillis) {
-            byteCount.addAndGet(
-                    -ENTRY_OVERHEAD_BYTES - map.pollFirstEntry().getKey().length());
+        if (clockMillis <= expiryMillis) {
+            return;
+        }
+        expiryMillis = Long.MAX_VALUE;
+        for (int index = 0; index < BUCKET_COUNT; index++) {
+            if (clockMillis > bucketExpiryMillis[index]) {
+                removeExpired(index);
+            }
+            expiryMillis = Math.min(expiryMillis, bucketExpiryMillis[index]);
         }
     }
 
-    private SequencedMap<String, Producer> selectMap(String producerId) {
-        return producerId.endsWith(Write.LONG_LIVED_PRODUCER_SUFFIX) ? longLivedProducers : producers;
+    private void removeExpired(int bucketIndex) {
+        Producer[] bucket = buckets.get(bucketIndex);
+        List<Producer> retained = new ArrayList<>(bucket.length);
+        bucketExpiryMillis[bucketIndex] = Long.MAX_VALUE;
+        for (Producer producer : bucket) {
+            long producerExpiryMillis = getExpiryMillis(producer);
+            if (clockMillis > producerExpiryMillis) {
+                producerCount.decrementAndGet();
+                encodedBytes.addAndGet(-estimateEncodedBytes(producer));
+            } else {
+                retained.add(producer);
+                bucketExpiryMillis[bucketIndex] = Math.min(bucketExpiryMillis[bucketIndex], producerExpiryMillis);
+            }
+        }
+        if (retained.size() < bucket.length) {
+            buckets.set(bucketIndex, retained.toArray(Producer[]::new));
+        }
+    }
+
+    /** Returns the last clock value at which the table holds {@code producer}. */
+    private static long getExpiryMillis(Producer producer) {
+        boolean isLongLived = producer.producerId().endsWith(Write.LONG_LIVED_PRODUCER_SUFFIX);
+        return producer.clockMillis() + (isLongLived ? LONG_RETENTION_MILLIS : RETENTION_MILLIS);
     }
 
     /** Returns a negative number for a stale sequence, 0 for a repeated one and a positive number for a new one. */
     int compareSequence(String producerId, long sequence) {
-        Producer producer = selectMap(producerId).get(producerId);
+        Producer producer = findProducer(producerId);
         return producer == null ? 1 : Long.compare(sequence, producer.sequence());
     }
 
     /** Returns false, and records nothing, if the producer is new and the table has {@code maxProducerCount} entries. */
     boolean recordSequence(String producerId, long sequence, int maxProducerCount) {
-        if (producers.size() + longLivedProducers.size() >= maxProducerCount && !hasProducer(producerId)) {
+        if (producerCount.get() >= maxProducerCount && !hasProducer(producerId)) {
             return false;
         }
         putProducer(new Producer(producerId, sequence, clockMillis));
         return true;
     }
 
+    private @Nullable Producer findProducer(String producerId) {
+        Producer[] bucket = buckets.get(toBucketIndex(producerId));
+        int position = Arrays.binarySearch(bucket, new Producer(producerId, 0, 0), ID_ORDER);
+        return position < 0 ? null : bucket[position];
+    }
+
     private void putProducer(Producer producer) {
-        if (selectMap(producer.producerId()).putLast(producer.producerId(), producer) == null) {
-            byteCount.addAndGet(ENTRY_OVERHEAD_BYTES + producer.producerId().length());
+        int bucketIndex = toBucketIndex(producer.producerId());
+        Producer[] bucket = buckets.get(bucketIndex);
+        int position = Arrays.binarySearch(bucket, producer, ID_ORDER);
+        if (position < 0 || bucket[position].clockMillis() <= sharedClockMillis) {
+            createdBytes.addAndGet(estimateHeapBytes(1, estimateEncodedBytes(producer)));
         }
+        Producer[] changed = Arrays.copyOf(bucket, bucket.length + (position < 0 ? 1 : 0));
+        if (position < 0) {
+            position = ~position;
+            System.arraycopy(bucket, position, changed, position + 1, bucket.length - position);
+            producerCount.incrementAndGet();
+            encodedBytes.addAndGet(estimateEncodedBytes(producer));
+        }
+        changed[position] = producer;
+        buckets.set(bucketIndex, changed);
+        bucketExpiryMillis[bucketIndex] = Math.min(bucketExpiryMillis[bucketIndex], getExpiryMillis(producer));
+        expiryMillis = Math.min(expiryMillis, bucketExpiryMillis[bucketIndex]);
     }
 }

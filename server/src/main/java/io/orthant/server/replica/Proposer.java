@@ -59,11 +59,6 @@ final class Proposer {
 
     void proposeWrite(Write write, WriteCallback callback) {
         int maxProducerCount = ProducerTable.getMaxProducerCount(write);
-        Outcome producerRefusal = memory.admitsNewProducer(maxProducerCount)
-                        || write.operation() instanceof Operation.PutMetadata
-                        || !write.operation().recordsProducer()
-                ? null
-                : term.applier().checkKnownProducer(write.producerId());
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = term.getDescriptor().interval();
@@ -71,8 +66,8 @@ final class Proposer {
             callback.onOutcome(Outcome.WRONG_RANGE, 0);
         } else if (!leader.hasLiveQuorum()) {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
-        } else if (producerRefusal != null) {
-            callback.onOutcome(producerRefusal, 0);
+        } else if (!admitsProducer(write, maxProducerCount)) {
+            callback.onOutcome(Outcome.PRODUCER_LIMIT, 0);
         } else if (leader.isTransferring() || !tryReserveMemory(write)) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
@@ -105,6 +100,7 @@ final class Proposer {
             callback.accept(Outcome.WRONG_RANGE);
         } else if (isMoving
                 || !isSettled
+                || !ProducerBudget.admitsSplit(term.applier().getProducers(), getProducerUsagePercent())
                 || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
                 || !term.canChangeConfiguration()) {
             callback.accept(Outcome.BUSY);
@@ -155,6 +151,21 @@ final class Proposer {
         while (!unacknowledged.isEmpty()) {
             unacknowledged.remove().callback.onOutcome(Outcome.UNKNOWN, 0);
         }
+    }
+
+    private boolean admitsProducer(Write write, int maxProducerCount) {
+        int usagePercent = getProducerUsagePercent();
+        ProducerTable table = term.applier().getProducers();
+        return usagePercent < ProducerBudget.getLimitPercent(write, maxProducerCount)
+                || write.operation() instanceof Operation.PutMetadata
+                || !write.operation().recordsProducer()
+                || (usagePercent < ProducerBudget.COPY_PERCENT
+                        ? table.hasProducer(write.producerId())
+                        : table.hasUnsharedRecord(write.producerId()));
+    }
+
+    private int getProducerUsagePercent() {
+        return memory.getProducerBudget().getUsagePercent();
     }
 
     private boolean tryReserveMemory(Write write) {

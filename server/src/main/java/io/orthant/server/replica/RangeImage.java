@@ -20,6 +20,12 @@ public record RangeImage(
         Map<String, String> metadata,
         List<StoredFile> files) {
 
+    /** Shares what splits and operations on whole tags have copied to many ranges, so that a start needs no more heap than before it. */
+    public RangeImage {
+        producers = ProducerList.copyOf(producers);
+        metadata = ImageMetadata.copyOf(metadata);
+    }
+
     public record Producer(String producerId, long sequence, long clockMillis) {}
 
     public record StoredFile(String name, long size) {}
@@ -31,6 +37,12 @@ public record RangeImage(
     /** The system range has no IDs, so its store stays empty whatever its interval is. */
     IdInterval getStoreInterval() {
         return descriptor.interval().isEmpty() ? IdInterval.ALL : descriptor.interval();
+    }
+
+    /** Returns the size in the log or in a message of the parts that can be large. */
+    long estimateEncodedBytes() {
+        return ProducerList.copyOf(producers).getEncodedBytes()
+                + ImageMetadata.copyOf(metadata).getTagBytes();
     }
 
     RangeImage withFiles(List<SegmentFile> segmentFiles) {

@@ -54,11 +54,11 @@ final class RangeState {
         this.store = store;
         producers = new ProducerTable(image.producers(), image.clockMillis());
         descriptor = image.descriptor();
-        Map<String, String> entries = new TreeMap<>(image.metadata());
-        TagImage tags = TagImage.takeFrom(entries);
+        ImageMetadata imageMetadata = ImageMetadata.copyOf(image.metadata());
+        TagImage tags = imageMetadata.getTags();
         stager = new TagStager(tags.versions(), store);
         registrar = new TagRegistrar(tags.registry(), producers);
-        metadata = Collections.unmodifiableMap(entries);
+        metadata = imageMetadata.getPlainEntries();
         index = image.index();
         term = image.term();
     }
@@ -250,6 +250,7 @@ final class RangeState {
                 new RangeDescriptor(new IdInterval(atId, interval.lastId()), descriptor.configuration());
         descriptor = new RangeDescriptor(new IdInterval(interval.firstId(), atId - 1), descriptor.configuration());
         writeSampler.clear();
+        producers.markShared();
         return new Result.SplitOff(new RangeState(createImage(right), store.splitOff(atId)));
     }
 
@@ -260,7 +261,7 @@ final class RangeState {
                 imageDescriptor,
                 producers.getClockMillis(),
                 producers.getProducers(),
-                createTagImage(imageDescriptor).addTo(metadata),
+                new ImageMetadata(metadata, createTagImage(imageDescriptor)),
                 List.of());
     }
 

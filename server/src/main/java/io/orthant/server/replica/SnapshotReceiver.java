@@ -52,7 +52,9 @@ final class SnapshotReceiver {
         host.getStore().releaseOutdatedReplica(offer.image().descriptor());
         if (!transfers.containsKey(rangeId)
                 && transfers.size() < MAX_TRANSFER_COUNT
-                && installer.needsSnapshot(offer)) {
+                && installer.needsSnapshot(offer)
+                && (host.findReplica(rangeId) != null
+                        || host.getMemory().getProducerBudget().admitsReplica(offer.image()))) {
             Transfer transfer = new Transfer(senderNodeId, offer);
             transfers.put(rangeId, transfer);
             transfer.advance();

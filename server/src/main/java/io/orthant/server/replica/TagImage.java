@@ -22,9 +22,12 @@ record TagImage(TagVersions versions, TagOperationRegistry registry) {
     /** Decodes the entry of {@code metadata} and removes it. */
     static TagImage takeFrom(Map<String, String> metadata) {
         String value = metadata.remove(METADATA_KEY);
-        return value == null
-                ? EMPTY
-                : (TagImage) CODEC.decode(ByteBuffer.wrap(Base64.getDecoder().decode(value)));
+        if (value == null) {
+            return EMPTY;
+        }
+        TagImage image =
+                (TagImage) CODEC.decode(ByteBuffer.wrap(Base64.getDecoder().decode(value)));
+        return new TagImage(image.versions.withInternedNames(), image.registry);
     }
 
     /** Returns a copy of {@code metadata} with this image. */
@@ -34,6 +37,11 @@ record TagImage(TagVersions versions, TagOperationRegistry registry) {
             copy.put(METADATA_KEY, Base64.getEncoder().encodeToString(CODEC.encode(this)));
         }
         return copy;
+    }
+
+    /** Returns the size of the names and expressions in the entry, where Base64 takes 4 characters for 3 bytes. */
+    long estimateEncodedBytes() {
+        return (versions.estimateEncodedBytes() + registry.estimateEncodedBytes()) * 4 / 3;
     }
 
     long computeDigest() {

@@ -2,17 +2,20 @@ package io.orthant.server.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.orthant.server.codec.Checksums;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.wal.LogFormat.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes, writes and fsyncs batches, one at a time, on the log's thread. */
 final class LogFileWriter {
+    /** A larger batch, such as the images of all replicas at a start, is encoded twice: for its checksum, and in parts for the file. */
+    private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
     private final Disk disk;
     private final RecordCodec codec;
     private final EndMarker endMarker;
@@ -33,32 +36,54 @@ final class LogFileWriter {
         ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer();
         try {
             buffer.writeZero(LogFormat.HEADER_BYTES);
+            CRC32C checksum = new CRC32C();
+            long bodyLength = 0;
+            int bufferedCount = 0;
             for (Record logRecord : records) {
-                int lengthOffset = buffer.writerIndex();
-                codec.encode(logRecord, buffer.writeIntLE(0));
-                buffer.setIntLE(lengthOffset, buffer.writerIndex() - lengthOffset - Integer.BYTES);
+                int offset = buffer.writerIndex();
+                encodeRecord(logRecord, buffer);
+                bodyLength += buffer.writerIndex() - offset;
+                checksum.update(buffer.nioBuffer(offset, buffer.writerIndex() - offset));
+                if (offset < MAX_BUFFERED_BYTES) {
+                    bufferedCount++;
+                } else {
+                    buffer.writerIndex(offset);
+                }
             }
-            int bodyLength = buffer.writerIndex() - LogFormat.HEADER_BYTES;
-            ByteBuffer body = buffer.nioBuffer(LogFormat.HEADER_BYTES, bodyLength);
+            if (bodyLength > Integer.MAX_VALUE - LogFormat.HEADER_BYTES - LogFormat.ALIGNMENT) {
+                throw new IOException("a batch of " + bodyLength + " bytes exceeds the format's limit of 2 GiB");
+            }
             Header header = new Header(
-                    LogFormat.VERSION,
-                    salt,
-                    sequence,
-                    oldestNeededFile,
-                    identityHash,
-                    bodyLength,
-                    Checksums.computeCrc32c(body));
-            buffer.writeZero((int) LogFormat.align(bodyLength) - bodyLength);
+                    LogFormat.VERSION, salt, sequence, oldestNeededFile, identityHash, (int) bodyLength, (int)
+                            checksum.getValue());
             buffer.setBytes(0, header.encode());
-            for (ByteBuffer bytes = buffer.nioBuffer(); bytes.hasRemaining(); ) {
-                output.write(bytes);
+            for (Record logRecord : records.subList(bufferedCount, records.size())) {
+                if (buffer.writerIndex() >= MAX_BUFFERED_BYTES) {
+                    drainBuffer(buffer, output);
+                }
+                encodeRecord(logRecord, buffer);
             }
+            buffer.writeZero((int) (LogFormat.align(bodyLength) - bodyLength));
+            drainBuffer(buffer, output);
             output.sync();
             endMarker.writeSequence(sequence);
-            return buffer.writerIndex();
+            return LogFormat.HEADER_BYTES + (int) LogFormat.align(bodyLength);
         } finally {
             buffer.release();
         }
+    }
+
+    private void encodeRecord(Record logRecord, ByteBuf buffer) {
+        int lengthOffset = buffer.writerIndex();
+        codec.encode(logRecord, buffer.writeIntLE(0));
+        buffer.setIntLE(lengthOffset, buffer.writerIndex() - lengthOffset - Integer.BYTES);
+    }
+
+    private static void drainBuffer(ByteBuf buffer, Disk.OutputFile output) throws IOException {
+        for (ByteBuffer bytes = buffer.nioBuffer(); bytes.hasRemaining(); ) {
+            output.write(bytes);
+        }
+        buffer.clear();
     }
 
     private Disk.OutputFile openFile(long targetFileNumber) throws IOException {

@@ -41,6 +41,7 @@ public final class WriteAheadLog {
     private List<Runnable> callbacks = new ArrayList<>();
     private long fileNumber;
     private long fileBytes;
+    private long minFileBytes;
     private long fileStartNanos;
     private long salt;
     private long oldestKeptFile;
@@ -67,6 +68,11 @@ public final class WriteAheadLog {
     /** Returns a lower bound of the number of the file that receives the next appended record. */
     public long getFileNumber() {
         return fileNumber;
+    }
+
+    /** Lets a file grow to {@code minFileBytes} if that is above its usual size. Its age still ends it. */
+    public void setMinFileBytes(long minFileBytes) {
+        this.minFileBytes = minFileBytes;
     }
 
     public long getDurableSequence() {
@@ -123,7 +129,7 @@ public final class WriteAheadLog {
         durableSequence++;
         fileBytes += byteCount;
         long nowNanos = environment.loop().getNanoTime();
-        if (fileBytes >= maxFileBytes || nowNanos - fileStartNanos > MAX_FILE_AGE_NANOS) {
+        if (fileBytes >= Math.max(maxFileBytes, minFileBytes) || nowNanos - fileStartNanos > MAX_FILE_AGE_NANOS) {
             fileStartNanos = nowNanos;
             fileNumber++;
             fileBytes = 0;

@@ -9,6 +9,13 @@ import io.orthant.bitmap.storage.TagSwitch;
  * @param addsUsers whether its switch may also add known users
  */
 public record TagChange(long operationId, TagSet targets, boolean addsUsers) {
+    /** Every range of a node decodes the same names from its own log entry, and keeps them in {@link TagVersions}. */
+    public TagChange {
+        targets = new TagSet(
+                targets.names().stream().map(String::intern).toList(),
+                targets.prefixes().stream().map(String::intern).toList());
+    }
+
     public TagSwitch toSwitch() {
         return new TagSwitch(targets, getNewUsersTag());
     }

@@ -1,9 +1,11 @@
 package io.orthant.server.replica.tags;
 
+import io.netty.buffer.ByteBufUtil;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
+import java.util.Collection;
 
 /** A change of whole tags in all ranges. */
 public sealed interface TagOperation {
@@ -42,6 +44,24 @@ public sealed interface TagOperation {
     /** Returns whether one of the two writes what the other reads or writes, so that they must run in turn. */
     default boolean conflictsWith(TagOperation other) {
         return targets().overlaps(other.targets()) || readsResultOf(other) || other.readsResultOf(this);
+    }
+
+    /** Returns about the size of this operation in a message or a log entry. */
+    default long estimateEncodedBytes() {
+        return estimateEncodedBytes(targets())
+                + (this instanceof Save save
+                        ? ByteBufUtil.utf8Bytes(save.expression()) + estimateEncodedBytes(save.sources())
+                        : 0);
+    }
+
+    static long estimateEncodedBytes(TagSet tags) {
+        return estimateEncodedBytes(tags.names()) + estimateEncodedBytes(tags.prefixes());
+    }
+
+    static long estimateEncodedBytes(Collection<String> names) {
+        return names.stream()
+                .mapToLong(name -> Short.BYTES + (long) ByteBufUtil.utf8Bytes(name))
+                .sum();
     }
 
     private boolean readsResultOf(TagOperation other) {

@@ -42,6 +42,13 @@ public record TagOperationRegistry(
         return openOperations.isEmpty() ? lastId : openOperations.firstKey() - 1;
     }
 
+    /** Returns about the encoded size of the open operations. */
+    public long estimateEncodedBytes() {
+        return openOperations.values().stream()
+                .mapToLong(open -> open.begin().operation().estimateEncodedBytes())
+                .sum();
+    }
+
     public TagOperationRegistry withOperation(OpenOperation operation) {
         NavigableMap<Long, OpenOperation> operations = new TreeMap<>(openOperations);
         operations.put(operation.operationId(), operation);

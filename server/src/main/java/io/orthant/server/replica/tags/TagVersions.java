@@ -128,6 +128,32 @@ public record TagVersions(
                 retainAbove(userAddingIds, newForgottenId));
     }
 
+    /** Returns an equal value that shares its tag names with those of the other ranges. */
+    public TagVersions withInternedNames() {
+        return new TagVersions(
+                completedId,
+                forgottenId,
+                staged,
+                resolvedIds,
+                internKeys(idsByTag),
+                internKeys(idsByPrefix),
+                userAddingIds);
+    }
+
+    public long estimateEncodedBytes() {
+        return TagOperation.estimateEncodedBytes(idsByTag.keySet())
+                + TagOperation.estimateEncodedBytes(idsByPrefix.keySet())
+                + staged.stream()
+                        .mapToLong(change -> TagOperation.estimateEncodedBytes(change.targets()))
+                        .sum();
+    }
+
+    private static NavigableMap<String, Long> internKeys(NavigableMap<String, Long> ids) {
+        NavigableMap<String, Long> copy = new TreeMap<>();
+        ids.forEach((key, operationId) -> copy.put(key.intern(), operationId));
+        return copy;
+    }
+
     private int countRecords() {
         return idsByTag.size() + idsByPrefix.size() + userAddingIds.size();
     }
