@@ -212,7 +212,8 @@ final class AdminClient implements ClusterAdmin {
 
     private static boolean dependsOnNode(RangeInfo range, String nodeId) {
         long otherInSyncCount = range.inSyncNodeIds().stream()
-                .filter(other -> !other.equals(nodeId))
+                .filter(other ->
+                        !other.equals(nodeId) && range.getVoterNodeIds().contains(other))
                 .count();
         return range.getVoterNodeIds().contains(nodeId)
                 && otherInSyncCount < range.descriptor().configuration().getQuorumSize();

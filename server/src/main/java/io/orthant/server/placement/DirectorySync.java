@@ -18,12 +18,16 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reports to the controller, which answers with the directory's changes. While it does not answer, this node pulls the
  * changes from a peer instead, and so also learns of a new controller.
  */
 final class DirectorySync {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DirectorySync.class);
+
     private static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Keeps the controller below 500 reports per second, about a tenth of a small core. */
@@ -63,6 +67,11 @@ final class DirectorySync {
     private int controllerNodeCount;
     private int reportedRangeCount;
     private boolean isReportScheduled;
+
+    /** A controller has counted this process as a member, so a removal of its node ID means this very process. */
+    private boolean wasAdmitted;
+
+    private boolean hasLoggedRemoval;
     private @Nullable IdInterval pendingRefresh;
     private boolean isRefreshScheduled;
 
@@ -173,7 +182,7 @@ final class DirectorySync {
             sendToController(new NodeReport(
                     directory.getSelf(),
                     directory.getBootId(),
-                    membership.hasJoinedEmpty(),
+                    membership.hasJoinedEmpty() && !wasAdmitted,
                     ranges,
                     new DirectoryRequest(
                             controllerCursor, directory.getMetadata().version())));
@@ -209,6 +218,15 @@ final class DirectorySync {
         directory.mergeDelta(reply.delta());
         unansweredPeriodCount = 0;
         controllerNodeCount = reply.nodeCount();
+        if (!directory.isRemoved(environment.nodeId())) {
+            wasAdmitted = true;
+        } else if ((wasAdmitted || !membership.hasJoinedEmpty()) && !hasLoggedRemoval) {
+            hasLoggedRemoval = true;
+            LOGGER.warn(
+                    "Node {} was removed from the cluster, and receives no replicas. Stop it; it joins again when it starts"
+                            + " with a new, empty data directory",
+                    environment.nodeId());
+        }
         if (!reply.delta().cursor().equals(Cursor.NONE)) {
             controllerCursor = reply.delta().cursor();
         }

@@ -153,10 +153,14 @@ final class NodeTracker {
     }
 
     Condition getCondition(String nodeId) {
+        if (directory.isRemoved(nodeId)) {
+            // A delayed directive can give it a replica, which must leave also while it is in sync.
+            return Condition.DRAINING;
+        }
         NodeInfo node = directory.findNode(nodeId);
         if (node == null) {
             boolean isOverdue = environment.loop().getNanoTime() - startNanos > DEAD_NANOS;
-            return isOverdue || directory.isRemoved(nodeId) ? Condition.DEAD : Condition.DOWN;
+            return isOverdue ? Condition.DEAD : Condition.DOWN;
         }
         if (node.state() == NodeState.DEAD) {
             return Condition.DEAD;

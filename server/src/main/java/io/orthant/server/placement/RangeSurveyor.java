@@ -58,10 +58,22 @@ final class RangeSurveyor {
     /**
      * Returns every range, the system range first.
      *
-     * @param isDirect asks the leaders also in a large cluster, where the controller's view may be seconds old
+     * @param isDirect asks the leaders also in a large cluster, where the controller's view may be seconds old. A leader lists
+     *     a replica as in sync for a while after its last response, so its node must then answer too
      */
     CompletableFuture<List<RangeInfo>> surveyRanges(boolean isDirect) {
-        return requestSurvey(isDirect).result;
+        Survey survey = requestSurvey(isDirect);
+        return survey.result.thenApply(ranges -> isDirect
+                ? ranges.stream()
+                        .map(range -> retainInSyncNodes(range, survey.answeredNodeIds))
+                        .toList()
+                : ranges);
+    }
+
+    private static RangeInfo retainInSyncNodes(RangeInfo range, Set<String> nodeIds) {
+        List<String> inSyncNodeIds =
+                range.inSyncNodeIds().stream().filter(nodeIds::contains).toList();
+        return new RangeInfo(range.descriptor(), range.leaderNodeId(), range.term(), inSyncNodeIds, range.load());
     }
 
     /** Returns the members. Their published states are frozen while the controller is unreachable, so it then asks each. */

@@ -1,0 +1,81 @@
+package io.orthant.server.placement;
+
+import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.server.placement.PlacementMessages.MoveDirective;
+import io.orthant.server.transport.Transport.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What an operator learns before stopping a node stays true. */
+class NodeRemovalTest {
+    @Test
+    void nodeThatWasRemovedWhileUnreachableStaysRemoved() {
+        PlacementCluster cluster = PlacementCluster.found(1, 4, 0);
+        cluster.splitIntoRanges(8);
+        cluster.getNode("n3").process().pause();
+        cluster.await(cluster.getAdmin("n1").drainNode("n3", TIMEOUT));
+        // The next controller has never heard from n3.
+        for (String nodeId : List.of("n0", "n1", "n2")) {
+            cluster.killNode(nodeId);
+            cluster.restartNode(nodeId);
+        }
+        cluster.runFor(5);
+        cluster.await(cluster.getAdmin("n1").removeNode("n3", TIMEOUT));
+
+        cluster.getNode("n3").process().resume();
+        cluster.runFor(30);
+
+        assertThat(cluster.getView("n1").findNode("n3")).isNull();
+        assertThat(cluster.listRanges())
+                .noneMatch(range -> range.getVoterNodeIds().contains("n3"));
+    }
+
+    @Test
+    void resumeDoesNotUndoARemoval() {
+        PlacementCluster cluster = PlacementCluster.found(2, 4, 0);
+        cluster.await(cluster.getAdmin("n1").removeNode("n3", TIMEOUT));
+
+        assertThatThrownBy(() -> cluster.await(cluster.getAdmin("n1").resumeNode("n3", TIMEOUT)))
+                .hasMessageContaining("was removed");
+        assertThat(cluster.getView("n1").findNode("n3")).isNull();
+    }
+
+    @Test
+    void replicaThatADelayedDirectiveGivesToARemovedNodeLeavesAgain() {
+        PlacementCluster cluster = PlacementCluster.found(3, 4, 0);
+        cluster.await(cluster.getAdmin("n1").removeNode("n3", TIMEOUT));
+        cluster.runFor(5);
+        RangeInfo range = cluster.listRanges().getFirst();
+        String leaderId = Objects.requireNonNull(range.leaderNodeId());
+        List<String> voters = new ArrayList<>(range.getVoterNodeIds());
+        voters.set((voters.indexOf(leaderId) + 1) % voters.size(), "n3");
+        MoveDirective directive = new MoveDirective(0, range.descriptor().getGeneration(), voters, leaderId, List.of());
+        cluster.getNode("n3").process().getTransport().send(leaderId, Lane.INTERACTIVE, directive);
+        cluster.waitUntil(
+                () -> cluster.listRanges().getFirst().getVoterNodeIds().contains("n3"));
+
+        cluster.runFor(30);
+
+        assertThat(cluster.listRanges().getFirst().getVoterNodeIds()).containsExactlyInAnyOrder("n0", "n1", "n2");
+    }
+
+    @Test
+    void noNodeIsSafeToStopRightAfterAnotherHasExited() {
+        PlacementCluster cluster = PlacementCluster.found(4, 3, 0);
+        cluster.runFor(5);
+        assertThat(cluster.await(cluster.getAdmin("n0").checkSafeToStop("n2")).isSafe())
+                .isTrue();
+
+        cluster.killNode("n1");
+        cluster.simulation.runFor(Duration.ofMillis(10));
+
+        assertThat(cluster.await(cluster.getAdmin("n0").checkSafeToStop("n2")).isSafe())
+                .isFalse();
+    }
+}
