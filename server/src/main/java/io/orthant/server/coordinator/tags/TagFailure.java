@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.tags;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.write.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,17 +23,24 @@ enum TagFailure {
         OrthantException error = OrthantException.from(failure);
         boolean isUnavailable = error.getCode() == ErrorCode.RANGE_UNAVAILABLE;
         if (this == REJECTED && !isUnavailable && error.getCode() != ErrorCode.TIMEOUT) {
-            return CompletableFuture.failedFuture(error);
+            return CompletableFuture.failedFuture(
+                    error.getFailedRanges().isEmpty()
+                            ? error
+                            : createError(
+                                    error.getCode(),
+                                    error.getDetail().replace(WriteResult.PARTLY_DURABLE_CLAUSE, ""),
+                                    error));
         }
         // The first clause of a detail gives the cause, while the rest and the timeout's value hold for one step only.
         String cause = error.getDetail().split("; ", 2)[0].replaceAll("timeout_ms=\\d+", "timeout_ms");
+        return CompletableFuture.failedFuture(
+                createError(isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT, cause, error));
+    }
+
+    private OrthantException createError(ErrorCode code, String cause, OrthantException stepError) {
         // For a write, every ID outside failed_ranges is durable, so the error lists all IDs.
         FailedRange allIds =
                 new FailedRange(0, null, this == REJECTED ? FailedRange.Outcome.REJECTED : FailedRange.Outcome.UNKNOWN);
-        return CompletableFuture.failedFuture(new OrthantException(
-                isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT,
-                cause + "; " + consequence,
-                List.of(allIds),
-                error));
+        return new OrthantException(code, cause + "; " + consequence, List.of(allIds), stepError);
     }
 }

@@ -15,6 +15,9 @@ import java.util.List;
  * @param failures disjoint and ascending
  */
 public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure> failures) {
+    /** Ends the detail of an error with {@code failed_ranges}. */
+    public static final String PARTLY_DURABLE_CLAUSE = "; the request is durable outside failed_ranges";
+
     /** Why a part was not acknowledged. */
     public enum Cause {
         /** The range has no leader. */
@@ -63,8 +66,7 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
                         failure.mayApply() ? FailedRange.Outcome.UNKNOWN : FailedRange.Outcome.REJECTED))
                 .toList();
         String location =
-                IdInterval.describeAll(failures.stream().map(Failure::interval).toList())
-                        + "; the request is durable outside failed_ranges";
+                IdInterval.describeAll(failures.stream().map(Failure::interval).toList()) + PARTLY_DURABLE_CLAUSE;
         if (hasCause(Cause.PRODUCER_LIMIT)) {
             return new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
