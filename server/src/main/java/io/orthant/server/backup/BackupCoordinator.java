@@ -5,6 +5,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
+import io.orthant.server.backup.BackupMessages.LocateTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.Task;
@@ -119,6 +120,7 @@ public final class BackupCoordinator {
                         throw new IOException("file " + file.name() + " does not have " + file.byteCount() + " bytes");
                     }
                 }
+                checkDirectoryIsShared(name, files.getFirst());
                 directory.writeManifest(manifest);
                 return manifest.createSummary(name);
             } catch (IOException | RuntimeException e) {
@@ -165,6 +167,29 @@ public final class BackupCoordinator {
         return pins.stream()
                 .map(pin -> new Assignment(pin.nodeId(), pin.interval(), new WriteTask(pin)))
                 .toList();
+    }
+
+    /** One node may have written every file, onto its own disk. A node that does not answer is skipped, unless none does. */
+    private void checkDirectoryIsShared(String name, FileEntry file) throws IOException {
+        Map<String, CompletableFuture<TaskStatus>> resultsByNodeId = new LinkedHashMap<>();
+        for (NodeInfo node : view.getNodes()) {
+            if (node.state().isRunning() && !node.nodeId().equals(environment.nodeId())) {
+                resultsByNodeId.put(node.nodeId(), tasks.runTask(node.nodeId(), name, new LocateTask(file)));
+            }
+        }
+        boolean isConfirmed = resultsByNodeId.isEmpty();
+        for (Map.Entry<String, CompletableFuture<TaskStatus>> result : resultsByNodeId.entrySet()) {
+            TaskStatus status = result.getValue().join();
+            if (status.state() == State.FAILED) {
+                throw new IOException("node " + result.getKey() + ": " + status.error());
+            }
+            isConfirmed |= status.state() == State.DONE;
+        }
+        if (!isConfirmed) {
+            throw new OrthantException(
+                    ErrorCode.TIMEOUT,
+                    "backup " + name + ": no other node has confirmed that it sees the files; repeat the backup");
+        }
     }
 
     private BackupSummary verifyFiles(String name, Manifest manifest) throws IOException {

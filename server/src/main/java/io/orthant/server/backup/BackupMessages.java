@@ -25,6 +25,9 @@ public final class BackupMessages {
     /** @param epoch that of the restore, which has closed all ranges */
     public record RestoreTask(FileEntry file, long epoch) implements Task {}
 
+    /** Checks that the receiving node sees a file of a new backup. */
+    public record LocateTask(FileEntry file) implements Task {}
+
     /** The state of a task. */
     public enum State {
         RUNNING,

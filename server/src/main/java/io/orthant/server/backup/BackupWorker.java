@@ -7,6 +7,7 @@ import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.IdType;
+import io.orthant.server.backup.BackupMessages.LocateTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
 import io.orthant.server.backup.BackupMessages.TaskRequest;
@@ -183,6 +184,10 @@ final class BackupWorker {
                     yield task.file();
                 }
                 case RestoreTask task -> restoreFile(directory, task, execution);
+                case LocateTask task -> {
+                    directory.getFileSize(task.file().name());
+                    yield task.file();
+                }
             };
             return new TaskStatus(taskId, State.DONE, file, "");
         } catch (CancellationException | UnreadableTagException e) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.Update;
 import io.orthant.server.backup.BackupSummary;
@@ -87,6 +88,24 @@ class BackupTest {
         }
     }
 
+    @Test
+    void failsThroughEveryNodeIfEachHasItsOwnDirectory() throws IOException {
+        LocalClusterOptions options = LocalClusterOptions.ofFreePorts(3)
+                .withHeap("256m")
+                .withServerArguments(index -> List.of(
+                        "--backup-dir", directory.resolve("disk-" + index).toString()));
+        try (LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), options)) {
+            // One of the nodes writes the only file through itself.
+            for (String url : cluster.getUrls()) {
+                try (OrthantClient client =
+                        cluster.createClientBuilder().urls(url).discovery(false).build()) {
+                    assertThatThrownBy(() -> post(client, "backup", "first"))
+                            .hasMessageContaining("the same shared directory");
+                }
+            }
+        }
+    }
+
     private static void checkNoNodeServesPartialData(LocalCluster cluster, CompletableFuture<?> restore, long userCount)
             throws IOException {
         List<OrthantClient> clients = new ArrayList<>();
@@ -98,12 +117,19 @@ class BackupTest {
                         .retries(false)
                         .build());
             }
-            for (int index = 0; !restore.isDone(); index++) {
-                long count = clients.get(index % clients.size())
-                        .countAsync("ALL")
-                        .handle((response, _) -> response == null ? 0 : response.count())
-                        .join();
-                assertThat(count).isIn(0L, userCount);
+            boolean wasRestored = false;
+            for (int index = 0; !restore.isDone() || !wasRestored; index++) {
+                boolean mustBeRestored = wasRestored || restore.isDone();
+                if (restore.isDone()) {
+                    restore.join();
+                }
+                try {
+                    long count = clients.get(index % clients.size()).count("ALL");
+                    assertThat(count).isIn(mustBeRestored ? List.of(userCount) : List.of(0L, userCount));
+                    wasRestored = count == userCount;
+                } catch (OrthantException e) {
+                    assertThat(e.getCode().isRetryable()).as(e.getMessage()).isTrue();
+                }
             }
         } finally {
             clients.forEach(OrthantClient::close);
