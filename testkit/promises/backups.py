@@ -64,6 +64,7 @@ class RestoreCheck:
         self.new_tag = source.prefix + "during-restore"
         self.executor = ThreadPoolExecutor(2)
         self.has_started = threading.Event()
+        self.was_restored = threading.Event()
         self.new_user_ids = count(FIRST_NEW_USER_ID)
         self.acknowledged_ids: set[int] = set()
         self.rejected_ids: set[int] = set()
@@ -157,12 +158,14 @@ class RestoreCheck:
         return send_request(url, "/v1/count", query)
 
     def probe_user_count(self) -> None:
+        was_restored = self.was_restored.is_set()
         response = self.count_restored_users(random.choice(self.session.urls))
         # After the stop, users are deleted.
         if self.history.record_response("count in a restore", response) and not self.session.stop_event.is_set():
             user_count = response.parse_json()["count"]
-            # Before the restore, the cluster is empty.
-            if user_count:
+            # The cluster is empty before the restore, and never again once a count has seen its users.
+            if user_count or was_restored:
+                self.was_restored.set()
                 self.history.record_comparison("restore", "known users", response, user_count, self.backup.user_count)
 
     def check_content(self, node: Node) -> None:

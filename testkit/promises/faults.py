@@ -78,7 +78,9 @@ class FaultInjector:
         # The clients would all wait for a paused node.
         self.workload.session.urls.remove(nodes[0].url)
         time.sleep(DEAD_NODE_SECONDS + FAULT_SECONDS)
+        # Requests of every kind, export parts included, wait at the node and meet its outdated state.
         self.workload.session.urls.append(nodes[0].url)
+        time.sleep(FAULT_SECONDS)
         nodes[0].send_signal(signal.SIGCONT)
 
     def drain_node(self, nodes: list[Node]) -> None:
