@@ -70,6 +70,10 @@ final class Candidate implements Role {
         if (!isUnanimous && countGrants(StateLoss.NONE) < configuration.getQuorumSize()) {
             return;
         }
+        if (configuration.getVoters().stream()
+                .anyMatch(voter -> node.isRequiredVoter(voter.replicaId()) && !grants.containsKey(voter.replicaId()))) {
+            return;
+        }
         if (kind == VoteKind.PRE_VOTE) {
             node.becomeCandidate(VoteKind.VOTE);
         } else {

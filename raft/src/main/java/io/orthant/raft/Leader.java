@@ -349,20 +349,24 @@ public final class Leader implements Role {
         return elapsedTicks < ticks || getQuorumValue(1, progress -> progress.silentTicks < ticks ? 1 : 0) == 1;
     }
 
-    /** Returns the highest value that a majority of the voters has reached; an untrusted voter has 0. */
+    /** Returns the highest value that a majority of the voters, and each required one, has reached; an untrusted voter has 0. */
     private long getQuorumValue(long ownValue, ToLongFunction<Progress> getValue) {
         Configuration configuration = log.getLatestConfiguration();
         long[] values = new long[configuration.getVoterCount()];
         int count = 0;
+        long requiredValue = Long.MAX_VALUE;
         for (Member member : configuration.members()) {
             if (member.isVoter()) {
                 Progress progress = progresses.get(member.replicaId());
-                values[count++] =
-                        progress == null ? ownValue : progress.isTrusted() ? getValue.applyAsLong(progress) : 0;
+                long value = progress == null ? ownValue : progress.isTrusted() ? getValue.applyAsLong(progress) : 0;
+                values[count++] = value;
+                if (node.isRequiredVoter(member.replicaId())) {
+                    requiredValue = Math.min(requiredValue, value);
+                }
             }
         }
         Arrays.sort(values);
-        return values[count - configuration.getQuorumSize()];
+        return Math.min(requiredValue, values[count - configuration.getQuorumSize()]);
     }
 
     /**

@@ -324,6 +324,18 @@ public final class RaftNode {
                 : Math.min(commitIndex, durability.getDurableIndex());
     }
 
+    /**
+     * Returns whether every quorum must include the voter {@code replicaId}. Two voters hold a unanimous election even if one has lost
+     * its disk, so a third voter replaces neither until its promotion is committed (journal/bug-third-voter.md).
+     */
+    boolean isRequiredVoter(int replicaId) {
+        if (commitIndex >= log.getLatestConfigurationIndex()) {
+            return false;
+        }
+        Configuration committed = log.getConfigurationAt(commitIndex);
+        return committed.getVoterCount() == 2 && committed.hasVoter(replicaId);
+    }
+
     long getRecoveryNonce() {
         return recoveryNonce;
     }

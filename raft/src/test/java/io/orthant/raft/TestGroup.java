@@ -31,7 +31,14 @@ final class TestGroup {
     private final Map<Integer, List<LogWrite>> disks = new HashMap<>();
     private final Deque<Packet> network = new ArrayDeque<>();
 
+    private final Configuration initialConfiguration;
+
     TestGroup() {
+        this(THREE_VOTERS);
+    }
+
+    TestGroup(Configuration initialConfiguration) {
+        this.initialConfiguration = initialConfiguration;
         for (int replicaId = 1; replicaId <= 3; replicaId++) {
             restart(replicaId, List.of(), StateLoss.NONE);
         }
@@ -46,7 +53,7 @@ final class TestGroup {
     }
 
     void restart(int replicaId, List<LogWrite> disk, StateLoss evidence) {
-        RaftLog log = new RaftLog(0, 0, THREE_VOTERS);
+        RaftLog log = new RaftLog(0, 0, initialConfiguration);
         disk.forEach(write -> log.replaceSuffix(write.firstIndex(), write.entries()));
         HardState state = disk.isEmpty()
                 ? HardState.createInitial(0, 0, StateLoss.NONE)

@@ -231,6 +231,14 @@ final class RangeCommands {
                     ErrorCode.CONFLICT,
                     "to_node " + command.toNodeId() + " already has a replica of range " + command.rangeId());
         }
+        // The removed one of two voters never learns of it for sure, and could elect itself with an empty disk of the
+        // other.
+        if (voterCount == 1 && !command.fromNodeId().equals(command.toNodeId())) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "range " + command.rangeId()
+                            + " has only one replica; move it once the controller has added another");
+        }
         voters.sort(Comparator.comparing(nodeId -> !range.info.inSyncNodeIds().contains(nodeId)));
         List<String> selected = new ArrayList<>(voters.subList(0, voterCount - 1));
         selected.add(command.toNodeId());

@@ -367,4 +367,16 @@ class ControllerTest {
 
         assertThat(cluster.listRanges()).hasSize(1);
     }
+
+    @Test
+    void refusesToMoveTheOnlyReplica() {
+        // The controller adds no replica before the third node has joined.
+        PlacementCluster cluster = new PlacementCluster(1, 0);
+        cluster.addNodes(2);
+        var _ = cluster.getAdmin("n0").initialize(3, TIMEOUT);
+        cluster.runFor(5);
+
+        assertThatThrownBy(() -> cluster.await(cluster.getAdmin("n0").move(0, "n0", "n1", TIMEOUT)))
+                .hasMessageContaining("only one replica");
+    }
 }
