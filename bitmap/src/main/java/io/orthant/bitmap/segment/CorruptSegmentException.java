@@ -8,7 +8,7 @@ public final class CorruptSegmentException extends IOException {
 
     private final String fileName;
 
-    CorruptSegmentException(String fileName, String problem) {
+    public CorruptSegmentException(String fileName, String problem) {
         super("segment file " + fileName + " is corrupt: " + problem);
         this.fileName = fileName;
     }

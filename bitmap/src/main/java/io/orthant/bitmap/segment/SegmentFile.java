@@ -76,6 +76,11 @@ public final class SegmentFile {
         return file.getFileBytes();
     }
 
+    /** Returns a checksum of the whole content, without reading it. */
+    public int getChecksum() {
+        return file.getChecksum();
+    }
+
     public PurgeState getPurgeState() {
         return purgeState;
     }

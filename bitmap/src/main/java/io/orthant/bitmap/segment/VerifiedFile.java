@@ -108,6 +108,11 @@ final class VerifiedFile {
         return contentBytes + trailer.capacity();
     }
 
+    /** Returns the checksum of the trailer, which covers all pages. A file of format 1 has none. */
+    int getChecksum() {
+        return trailer.getInt(trailer.capacity() - Integer.BYTES);
+    }
+
     /** Returns any part of the file, including the trailer. */
     ByteBuffer readBytes(long offset, int length) throws CorruptSegmentException {
         byte[] bytes = new byte[length];

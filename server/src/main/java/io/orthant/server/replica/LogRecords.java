@@ -16,7 +16,8 @@ public final class LogRecords {
             ReplicaImage.class,
             ReplicaWrite.class,
             ReplicaDeletion.class,
-            SoleWitness.class);
+            SoleWitness.class,
+            SegmentChecksums.class);
 
     static final RecordCodec CODEC = new RecordCodec(TYPES);
 
@@ -78,6 +79,9 @@ public final class LogRecords {
             return new ReplicaImage(replicaId, image, new LogWrite(recovering, write.firstIndex(), write.entries()));
         }
     }
+
+    /** The checksums of the files of the preceding replica image, by name. Logs before version 3 lack it. */
+    public record SegmentChecksums(Map<String, Integer> checksums) {}
 
     public record ReplicaWrite(long rangeId, LogWrite write) {}
 

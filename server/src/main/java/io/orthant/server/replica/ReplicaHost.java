@@ -299,8 +299,12 @@ public final class ReplicaHost implements ReplicaRegistry {
         RangeImage image = replica.getPersistence().getImage();
         // A right half without an image has accepted no write, and the log of its parent creates it again.
         if (image != null) {
-            getStore()
-                    .preserveReplica(new ReplicaImage(raft.getReplicaId(), image, raft.beginFullWrite(image.index())));
+            ReplicaImage preserved = new ReplicaImage(raft.getReplicaId(), image, raft.beginFullWrite(image.index()));
+            getStore().preserveReplica(preserved);
+            // The next batch may delete the log file with the previous image, which only open replicas keep.
+            getStore().appendRecord(preserved, () -> {});
+            getStore().appendRecord(segmentFiles.getChecksums(image), () -> {});
+            getStore().writeNodeImage(() -> {});
         }
         replicas.remove(replica.getRangeId());
         replica.close();

@@ -47,6 +47,10 @@ final class ReplicaLoader {
             callback.run();
         }
         for (StoredReplica replica : node.replicas()) {
+            if (replica.isOnlyVoter()) {
+                // Such a replica is logged again even if its files cannot be opened.
+                segmentFiles.addChecksums(replica.checksums);
+            }
             String convertedName =
                     segmentFiles.createName(replica.image.descriptor().getRangeId());
             environment.workers().execute(Priority.BACKGROUND, () -> {
@@ -77,16 +81,34 @@ final class ReplicaLoader {
 
     private void loadReplica(StoredReplica replica, String convertedName) throws IOException {
         RangeImage image = replica.image;
+        for (StoredFile file : image.files()) {
+            try (InputFile input = environment.disk().openFile(file.name())) {
+                requireLoggedValue(file.name(), "size", input.getByteCount(), file.size());
+            }
+        }
         List<SegmentFile> files = new ArrayList<>();
         if (isVersion1(image)) {
             convertFiles(image, convertedName);
             files.add(openFile(convertedName));
         } else {
             for (StoredFile file : image.files()) {
-                files.add(openFile(file.name()));
+                SegmentFile opened = openFile(file.name());
+                int checksum = opened.getChecksum();
+                requireLoggedValue(
+                        file.name(), "checksum", checksum, replica.checksums.getOrDefault(file.name(), checksum));
+                files.add(opened);
             }
         }
         replica.state = new RangeState(image, segmentFiles.loadStore(image, files));
+    }
+
+    /** Another file, such as an older one of the same range, passes all checks of its own. */
+    private static void requireLoggedValue(String name, String property, long actualValue, long loggedValue)
+            throws CorruptSegmentException {
+        if (actualValue != loggedValue) {
+            throw new CorruptSegmentException(
+                    name, "its " + property + " is " + actualValue + ", but the log expects " + loggedValue);
+        }
     }
 
     private synchronized SegmentFile openFile(String name) throws IOException {

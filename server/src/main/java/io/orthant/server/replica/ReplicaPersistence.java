@@ -108,6 +108,7 @@ final class ReplicaPersistence {
                         deferredTasks.clear();
                     }
                 });
+        store.appendRecord(store.getSegmentFiles().getChecksums(newImage), () -> {});
     }
 
     /** @param isDamaged keeps the files under another name, in case no other replica is intact either */

@@ -4,6 +4,8 @@ import io.orthant.bitmap.segment.CorruptSegmentException;
 import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.server.replica.LogRecords.SegmentChecksums;
+import io.orthant.server.replica.RangeImage.StoredFile;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers.Priority;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,8 @@ final class SegmentFiles {
     static final String PREFIX = "segment-";
     static final String QUARANTINE_PREFIX = "quarantine-";
 
+    private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "(system|[0-9]+)-[0-9a-f]{16}");
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
 
     interface ContentWriter {
@@ -39,10 +44,35 @@ final class SegmentFiles {
     private final Map<String, Integer> referenceCounts = new HashMap<>();
     private final NavigableMap<String, SegmentFile> files = new TreeMap<>();
 
+    /** Of the referenced files, also those that cannot be opened. */
+    private final Map<String, Integer> checksums = new HashMap<>();
+
     /** @param damageListener runs on the loop */
     SegmentFiles(Environment environment, Consumer<CorruptSegmentException> damageListener) {
         this.environment = environment;
         this.damageListener = damageListener;
+    }
+
+    /** Returns the names of the segment files, without similar ones such as an operator's copies. */
+    static List<String> listNames(Disk disk) throws IOException {
+        return disk.listFiles(PREFIX).stream()
+                .filter(FILE_NAME.asMatchPredicate())
+                .toList();
+    }
+
+    void addChecksums(Map<String, Integer> checksumsByName) {
+        checksums.putAll(checksumsByName);
+    }
+
+    SegmentChecksums getChecksums(RangeImage image) {
+        Map<String, Integer> imageChecksums = new TreeMap<>();
+        for (StoredFile file : image.files()) {
+            Integer checksum = checksums.get(file.name());
+            if (checksum != null) {
+                imageChecksums.put(file.name(), checksum);
+            }
+        }
+        return new SegmentChecksums(imageChecksums);
     }
 
     void writeFile(String name, ContentWriter content) throws IOException {
@@ -99,6 +129,7 @@ final class SegmentFiles {
             retainFile(file.getName());
             if (files.putIfAbsent(file.getName(), file) == null) {
                 file.retain();
+                checksums.put(file.getName(), file.getChecksum());
             }
         }
     }
@@ -114,6 +145,7 @@ final class SegmentFiles {
     void releaseFile(String name, boolean isDamaged) {
         if (referenceCounts.compute(name, (_, count) -> count == null || count == 1 ? null : count - 1) == null) {
             SegmentFile file = files.remove(name);
+            checksums.remove(name);
             removeFile(name, isDamaged);
             if (file != null) {
                 // Closing a deleted file frees its blocks, which takes too long for the loop.

@@ -6,6 +6,7 @@ import io.orthant.server.replica.LogRecords.PeerPositions;
 import io.orthant.server.replica.LogRecords.ReplicaDeletion;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.LogRecords.ReplicaWrite;
+import io.orthant.server.replica.LogRecords.SegmentChecksums;
 import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Environment;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,7 +35,7 @@ final class StoreLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreLoader.class);
 
     static final String ONLY_REPLICA_NOTICE =
-            "the range has no other replica, and stays unavailable. Repair the file and restart the node, or restore a backup";
+            "the range has no other replica, and stays unavailable. Put an exact copy of the file in its place and restart the node, or restore a backup";
 
     private interface Step {
         StoredNode run() throws IOException;
@@ -44,6 +46,7 @@ final class StoreLoader {
     private final Map<Long, StoredReplica> replicas = new TreeMap<>();
     private final Map<String, Long> peerPositions = new TreeMap<>();
     private @Nullable NodeImage nodeImage;
+    private @Nullable StoredReplica lastReplica;
     private @Nullable SoleWitness soleWitness;
 
     private StoreLoader(Environment environment) {
@@ -132,7 +135,7 @@ final class StoreLoader {
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
         }
-        List<String> unusedNames = new ArrayList<>(disk.listFiles(SegmentFiles.PREFIX));
+        List<String> unusedNames = new ArrayList<>(SegmentFiles.listNames(disk));
         unusedNames.removeAll(listFileNames(replicas.values(), _ -> true));
         for (String name : unusedNames) {
             if (image == null || log.condition() == LogCondition.LOST_END) {
@@ -191,7 +194,11 @@ final class StoreLoader {
             }
             case SoleWitness witness -> soleWitness = witness;
             case PeerPositions positions -> peerPositions.putAll(positions.positions());
-            case ReplicaImage image -> replicas.put(image.image().descriptor().getRangeId(), new StoredReplica(image));
+            case ReplicaImage image -> {
+                lastReplica = new StoredReplica(image);
+                replicas.put(image.image().descriptor().getRangeId(), lastReplica);
+            }
+            case SegmentChecksums files -> Objects.requireNonNull(lastReplica).checksums = files.checksums();
             case ReplicaDeletion deletion -> replicas.remove(deletion.rangeId());
             case ReplicaWrite write -> {
                 // Without an image the write is one that a later image supersedes.

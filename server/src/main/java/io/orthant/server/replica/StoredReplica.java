@@ -4,6 +4,7 @@ import io.orthant.raft.HardState;
 import io.orthant.raft.LogWrite;
 import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A replica as a start finds it in the shared log, and its state once the files are loaded. */
@@ -12,6 +13,8 @@ final class StoredReplica {
     final RangeImage image;
     final RaftLog log;
     HardState hardState;
+    /** By file name; empty if the image is from a log before version 3. */
+    Map<String, Integer> checksums = Map.of();
     /** Null if a file is missing or damaged. */
     @Nullable
     RangeState state;

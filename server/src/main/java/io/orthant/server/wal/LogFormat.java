@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFormat {
     static final String FILE_PREFIX = "wal-";
-    static final int VERSION = 2;
+    static final Pattern FILE_NAME = Pattern.compile(FILE_PREFIX + "[0-9]{12}");
+    static final int VERSION = 3;
 
     /** Later versions only add record types, so one codec reads them all. */
     static final int OLDEST_READABLE_VERSION = 1;

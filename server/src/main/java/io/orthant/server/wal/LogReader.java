@@ -85,9 +85,11 @@ public final class LogReader {
         return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT);
     }
 
-    /** Returns the names of the log's files. */
+    /** Returns the names of the log's files, without similar ones such as an operator's copies. */
     public static List<String> listFiles(Disk disk) throws IOException {
-        return disk.listFiles(LogFormat.FILE_PREFIX);
+        return disk.listFiles(LogFormat.FILE_PREFIX).stream()
+                .filter(LogFormat.FILE_NAME.asMatchPredicate())
+                .toList();
     }
 
     private static LogFile readFile(Disk disk, String name, Arena arena) throws IOException {
