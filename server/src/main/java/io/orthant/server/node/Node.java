@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -68,6 +69,9 @@ public final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
     private final CountDownLatch closed = new CountDownLatch(1);
+    private final IntConsumer processHalter;
+
+    /** Set once the core runs no more tasks. Until then a stopping node still serves, so an error must halt it. */
     private volatile boolean isClosing;
 
     /** Whether the node belongs to the cluster of a {@link WarmUp}, and so must leave the process as it found it. */
@@ -75,7 +79,8 @@ public final class Node implements AutoCloseable {
 
     private final boolean usesRelays;
 
-    private Node(boolean isTemporary, boolean usesRelays) {
+    private Node(boolean isTemporary, boolean usesRelays, IntConsumer processHalter) {
+        this.processHalter = processHalter;
         this.usesRelays = usesRelays;
         this.isTemporary = isTemporary;
     }
@@ -88,14 +93,19 @@ public final class Node implements AutoCloseable {
      * @throws IOException if the data directory is in use or an address cannot be resolved or bound
      */
     public static Node start(NodeOptions options, Duration warmUpTimeout) throws IOException {
-        Node node = openNode(new Node(false, false), options, warmUpTimeout);
+        Node node = start(options, warmUpTimeout, Runtime.getRuntime()::halt);
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> node.haltProcess(error));
         return node;
     }
 
+    /** @param processHalter receives the exit status after a fatal error */
+    static Node start(NodeOptions options, Duration warmUpTimeout, IntConsumer processHalter) throws IOException {
+        return openNode(new Node(false, false, processHalter), options, warmUpTimeout);
+    }
+
     /** @param usesRelays as in {@link NodeCore.Options} */
     static Node startTemporary(NodeOptions options, boolean usesRelays) throws IOException {
-        return openNode(new Node(true, usesRelays), options, Duration.ZERO);
+        return openNode(new Node(true, usesRelays, _ -> {}), options, Duration.ZERO);
     }
 
     private static Node openNode(Node node, NodeOptions options, Duration warmUpTimeout) throws IOException {
@@ -105,6 +115,7 @@ public final class Node implements AutoCloseable {
         try {
             node.open(options, warmUpTimeout);
         } catch (IOException | RuntimeException e) {
+            node.isClosing = true;
             node.close();
             throw e;
         }
@@ -119,7 +130,6 @@ public final class Node implements AutoCloseable {
     /** Stops the node. Nothing needs flushing: whatever it has acknowledged is durable. */
     @Override
     public synchronized void close() {
-        isClosing = true;
         while (!resources.isEmpty()) {
             try {
                 resources.pop().close();
@@ -152,15 +162,12 @@ public final class Node implements AutoCloseable {
                 loop,
                 workers,
                 disk,
-                SharedMemoryFile.open(options.dataDirectory()),
+                new SharedMemoryFile(isTemporary ? null : options.dataDirectory(), options.nodeId()),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 metrics,
                 Runtime.getRuntime().maxMemory(),
                 nativeHeap,
                 this::haltProcess);
-        if (isTemporary) {
-            SharedMemoryFile.deleteFile(options.dataDirectory());
-        }
         ResidentBudget.startUpdates(environment);
         NettyTransport transport = new NettyTransport(
                 loop,
@@ -222,6 +229,10 @@ public final class Node implements AutoCloseable {
                         backups)));
         registerProcessMetrics(metrics, options.dataDirectory());
         if (!isTemporary) {
+            addResource(() -> {
+                loop.discardTasks();
+                isClosing = true;
+            });
             addResource(() -> drainRequests(httpServer));
             addResource(() -> transferLeaderships(loop, core));
         }
@@ -262,20 +273,20 @@ public final class Node implements AutoCloseable {
                 .forEach(binder -> binder.bindTo(metrics));
     }
 
-    private <T extends AutoCloseable> T addResource(T resource) {
+    <T extends AutoCloseable> T addResource(T resource) {
         resources.push(resource);
         return resource;
     }
 
     /** State is unknown after an unexpected error, and a crash is a fault that the cluster is built to tolerate. */
-    private void haltProcess(Throwable error) {
+    void haltProcess(Throwable error) {
         if (isClosing || isTemporary) {
             return;
         }
         try {
             LOG.error("The node stops: {}", error.toString(), error);
         } finally {
-            Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+            processHalter.accept(FATAL_EXIT_CODE);
         }
     }
 }

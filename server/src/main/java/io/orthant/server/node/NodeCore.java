@@ -75,7 +75,7 @@ public final class NodeCore {
         // The replicas need the cluster ID and the addresses that placement has stored.
         placement.start();
         tokens.start();
-        replicas.start(replicaActivator, catchUpTimeout);
+        replicas.start(task -> placement.runAfterDuplicateCheck(() -> replicaActivator.execute(task)), catchUpTimeout);
         queries.start();
         writes.start();
         tagOperations.start();

@@ -4,6 +4,7 @@ import io.orthant.server.codec.Checksums;
 import io.orthant.server.codec.MalformedRecordException;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.UnreadableFileException;
 import io.orthant.server.runtime.Workers;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the cluster ID and the directory on disk, so that a restart needs neither seeds nor the controller (I7). */
 final class DirectoryStore {
-    /** Whose data directory this is. Written once. */
+    /** Whose data directory this is. It never changes. */
     public record Identity(long clusterId, String nodeId) {}
 
     /** Repeats the identity, so that one damaged file cannot leave a node's replicas without their cluster. */
@@ -42,6 +43,7 @@ final class DirectoryStore {
     private final Environment environment;
     private final Directory directory;
     private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
+    private List<String> storedAddresses = List.of();
     private long clusterId;
     private long savedSequence;
     private long savedMembershipVersion;
@@ -56,8 +58,8 @@ final class DirectoryStore {
     /** Loads the directory and returns the cluster ID, or 0 if this node has to join. Blocks; only for the start. */
     long load() {
         StoredDirectory stored = readRecord(DIRECTORY_FILE) instanceof StoredDirectory value ? value : null;
-        Identity identity =
-                readRecord(IDENTITY_FILE) instanceof Identity value ? value : stored == null ? null : stored.identity();
+        Identity storedIdentity = readRecord(IDENTITY_FILE) instanceof Identity value ? value : null;
+        Identity identity = storedIdentity != null || stored == null ? storedIdentity : stored.identity();
         if (identity == null) {
             return 0;
         }
@@ -67,15 +69,33 @@ final class DirectoryStore {
         }
         if (stored != null) {
             directory.mergeDelta(stored.content());
+            storedAddresses = stored.content().members().stream()
+                    .map(MemberRecord::node)
+                    .filter(node -> node.nodeId().equals(environment.nodeId()))
+                    .map(NodeInfo::address)
+                    .toList();
         }
         markSaved();
         clusterId = identity.clusterId();
+        environment.machineMemory().selectCluster(clusterId);
+        // Otherwise later damage to the other file would leave the replicas without their cluster.
+        if (storedIdentity == null) {
+            tryWriteRecord(IDENTITY_FILE, identity);
+        } else if (stored == null) {
+            tryWriteRecord(DIRECTORY_FILE, captureDirectory());
+        }
         return clusterId;
+    }
+
+    /** Returns the addresses that {@link #load} has found for this node itself. */
+    List<String> getStoredAddresses() {
+        return storedAddresses;
     }
 
     /** Saves the directory and then the cluster ID. */
     void saveIdentity(long newClusterId, Runnable onDurable) {
         clusterId = newClusterId;
+        environment.machineMemory().selectCluster(clusterId);
         StoredDirectory stored = captureDirectory();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
             try {
@@ -108,7 +128,7 @@ final class DirectoryStore {
         waiters.clear();
         StoredDirectory stored = captureDirectory();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
-            boolean isSaved = tryWriteDirectory(stored);
+            boolean isSaved = tryWriteRecord(DIRECTORY_FILE, stored);
             environment.loop().execute(() -> {
                 isSaving = false;
                 savedSequence = isSaved ? savedSequence : -1;
@@ -120,19 +140,25 @@ final class DirectoryStore {
         });
     }
 
-    private boolean tryWriteDirectory(StoredDirectory stored) {
+    private boolean tryWriteRecord(String name, Record value) {
         try {
-            writeRecord(DIRECTORY_FILE, stored);
+            writeRecord(name, value);
             return true;
         } catch (IOException e) {
-            LOGGER.warn("Cannot save {}; will retry: {}", DIRECTORY_FILE, e.toString());
+            LOGGER.warn("Cannot save {}; will retry: {}", name, e.toString());
             return false;
         }
     }
 
     private StoredDirectory captureDirectory() {
         markSaved();
-        return new StoredDirectory(new Identity(clusterId, environment.nodeId()), directory.createFullDelta());
+        DirectoryDelta delta = directory.createFullDelta();
+        // No merge takes a record of version 0. It keeps this address also before the controller has published it.
+        List<MemberRecord> members = new ArrayList<>(delta.members());
+        members.add(new MemberRecord(directory.getSelf(), 0));
+        return new StoredDirectory(
+                new Identity(clusterId, environment.nodeId()),
+                new DirectoryDelta(delta.cursor(), members, delta.routes(), delta.metadata()));
     }
 
     private void markSaved() {

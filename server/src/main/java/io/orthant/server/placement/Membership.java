@@ -3,10 +3,10 @@ package io.orthant.server.placement;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
-import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
 import io.orthant.server.placement.PlacementMessages.Invitation;
 import io.orthant.server.placement.PlacementMessages.JoinReply;
 import io.orthant.server.placement.PlacementMessages.JoinRequest;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
@@ -37,7 +37,7 @@ final class Membership {
     /** The first member to answer suffices, so a long seed list is tried a few at a time. */
     private static final int SEEDS_PER_ATTEMPT = 3;
 
-    /** Longer than the controller takes to mark a node as down, so that a node may return empty at a new address. */
+    /** Lets the old process stop, so that a node may return empty at a new address. */
     private static final long CONFLICT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     /** A request to found, while it waits for the seeds' answers. */
@@ -49,6 +49,13 @@ final class Membership {
     private final Directory directory;
     private final DirectoryStore store;
     private final List<String> seedAddresses;
+    private final ClusterChoice clusterChoice;
+    private final DuplicateGuard duplicateGuard;
+
+    /** The joiners whose known address is being probed. They repeat their requests. */
+    private final Set<String> probedNodeIds = new TreeSet<>();
+
+    private boolean hasLoggedInvitation;
     private long clusterId;
     private boolean isSavingIdentity;
     private boolean hasJoinedEmpty;
@@ -76,23 +83,26 @@ final class Membership {
         this.seedAddresses = seedAddresses.stream()
                 .filter(address -> !address.equals(directory.getSelf().address()))
                 .toList();
+        clusterChoice = new ClusterChoice(environment.loop(), this.seedAddresses);
+        duplicateGuard = new DuplicateGuard(environment, transport, directory);
     }
 
     void start() {
         transport.register(JoinRequest.class, (sender, request) -> handleJoinRequest(request));
         transport.register(JoinReply.class, this::handleJoinReply);
         transport.register(Invitation.class, (sender, invitation) -> handleInvitation(invitation));
-        transport.register(DuplicateNodeNotice.class, (sender, notice) -> {
-            if (notice.bootId() == directory.getBootId()) {
-                stopAsDuplicate(notice.conflictingAddress());
-            }
-        });
         clusterId = store.load();
         if (clusterId != 0) {
             transport.setClusterId(clusterId);
         }
+        duplicateGuard.start(hasJoined(), store.getStoredAddresses());
         nextSeedIndex = environment.random().nextInt(Math.max(1, seedAddresses.size()));
         contactSeeds();
+    }
+
+    /** Runs {@code task} once no other process has answered as this node. */
+    void runAfterDuplicateCheck(Runnable task) {
+        duplicateGuard.runAfterCheck(task);
     }
 
     boolean hasJoined() {
@@ -174,6 +184,7 @@ final class Membership {
     private void requestJoin(String address) {
         // A new node would be given replicas during its warm-up.
         if (hasJoined() || replicas.isStarted()) {
+            clusterChoice.recordRequest(address);
             transport.sendToAddress(address, new JoinRequest(directory.getSelf(), address));
         }
     }
@@ -185,26 +196,41 @@ final class Membership {
         }
     }
 
+    /** Only the controller changes a node's state, and it may need the joiner to run at all, so the known address decides. */
     private void handleJoinRequest(JoinRequest request) {
         NodeInfo joiner = request.node();
-        NodeInfo known = joiner.nodeId().equals(environment.nodeId())
-                ? directory.getSelf()
-                : directory.findNode(joiner.nodeId());
-        String conflictingAddress = null;
-        if (known != null && known.state().isRunning() && !known.address().equals(joiner.address())) {
-            conflictingAddress = known.address();
-            // The joiner's connection has just told the transport its own address for this node ID.
-            transport.setAddress(known.nodeId(), known.address());
+        MemberRecord known = directory.findMember(joiner.nodeId());
+        if (known == null || known.node().address().equals(joiner.address())) {
+            answerJoinRequest(request, null);
+        } else if (probedNodeIds.add(joiner.nodeId())) {
+            transport.probeNode(joiner.nodeId(), known.node().address(), runningAddress -> {
+                probedNodeIds.remove(joiner.nodeId());
+                answerJoinRequest(request, joiner.address().equals(runningAddress) ? null : runningAddress);
+            });
         }
+    }
+
+    private void answerJoinRequest(JoinRequest request, @Nullable String conflictingAddress) {
         boolean admits = hasJoined() && knowsSystemRange() && conflictingAddress == null;
         DirectoryDelta delta = admits ? directory.createFullDelta() : null;
         boolean isFounding = seedCheck != null || isSavingIdentity;
         transport.sendToAddress(
-                joiner.address(),
+                request.node().address(),
                 new JoinReply(request.seedAddress(), clusterId, isFounding, conflictingAddress, delta));
     }
 
     private void handleJoinReply(String senderNodeId, JoinReply reply) {
+        if (!hasJoined() && !clusterChoice.acceptReply(reply)) {
+            if (!hasLoggedInvitation) {
+                hasLoggedInvitation = true;
+                LOGGER.warn(
+                        "Node {} at {} invites this node, which waits for its --seeds {} to name that cluster",
+                        senderNodeId,
+                        reply.seedAddress(),
+                        seedAddresses);
+            }
+            return;
+        }
         if (reply.conflictingAddress() != null) {
             handleConflict(reply.conflictingAddress());
         } else if (reply.directory() != null && !isSavingIdentity && (!hasJoined() || reply.clusterId() == clusterId)) {
@@ -239,16 +265,8 @@ final class Membership {
                     environment.nodeId(),
                     conflictingAddress);
         } else if (now - firstConflictNanos > CONFLICT_TIMEOUT_NANOS) {
-            stopAsDuplicate(conflictingAddress);
+            duplicateGuard.stopAsDuplicate(conflictingAddress);
         }
-    }
-
-    private void stopAsDuplicate(String conflictingAddress) {
-        environment
-                .fatalErrorHandler()
-                .accept(new IllegalStateException(
-                        "node ID " + environment.nodeId() + " is in use by the running node at " + conflictingAddress
-                                + "; give this node another ID and an empty data directory"));
     }
 
     private void advanceSeedCheck(SeedCheck check) {

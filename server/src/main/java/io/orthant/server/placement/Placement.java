@@ -82,6 +82,11 @@ public final class Placement {
         });
     }
 
+    /** Runs {@code task} on the loop once this node may contact its peers: no other process has answered with its ID. */
+    public void runAfterDuplicateCheck(Runnable task) {
+        membership.runAfterDuplicateCheck(task);
+    }
+
     public ClusterView getView() {
         return view;
     }

@@ -16,7 +16,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -113,7 +112,12 @@ public final class DirectoryDisk implements Disk, Closeable {
 
     @Override
     public InputFile openFile(String name) throws IOException {
-        return new ChannelInputFile(FileChannel.open(resolveSyncedFile(name), READ));
+        Path file = resolveSyncedFile(name);
+        try {
+            return new ChannelInputFile(FileChannel.open(file, READ));
+        } catch (IOException e) {
+            throw classifyReadError(name, e);
+        }
     }
 
     @Override
@@ -128,10 +132,8 @@ public final class DirectoryDisk implements Disk, Closeable {
                 }
             }
             return content;
-        } catch (NoSuchFileException | AccessDeniedException e) {
-            throw e;
         } catch (IOException e) {
-            throw new UnreadableFileException(name, e);
+            throw classifyReadError(name, e);
         }
     }
 
@@ -181,8 +183,15 @@ public final class DirectoryDisk implements Disk, Closeable {
         } catch (AccessDeniedException e) {
             throw e;
         } catch (IOException e) {
+            if (!DamageErrors.isDamage(e)) {
+                throw new IOException("cannot fsync " + name + " in " + directory + ": " + e.getMessage(), e);
+            }
             syncFailures.put(name, e);
         }
+    }
+
+    private static IOException classifyReadError(String name, IOException error) {
+        return DamageErrors.isDamage(error) ? new UnreadableFileException(name, error) : error;
     }
 
     private Path resolveSyncedFile(String name) throws IOException {

@@ -83,10 +83,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
+    /** Discards all tasks that have not begun, and all later ones. Any thread may call it. */
+    public void discardTasks() {
+        isClosed = true;
+    }
+
     /** Discards the remaining tasks, closes the sockets and waits for the thread. */
     @Override
     public void close() {
-        isClosed = true;
+        discardTasks();
         ioLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

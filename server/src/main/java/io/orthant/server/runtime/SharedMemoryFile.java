@@ -14,14 +14,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The real machine memory: a mapped file of eight bytes per data directory. All users share its directory, so its name has a
+ * The real machine memory: a mapped file of eight bytes per data directory, cluster ID and node ID. All users share its directory, so its name has a
  * random suffix that nobody can take first, and files of other owners are ignored.
  */
 public final class SharedMemoryFile implements MachineMemory {
@@ -32,23 +34,35 @@ public final class SharedMemoryFile implements MachineMemory {
 
     private static final int FORMAT_VERSION = 1;
 
-    private final MemorySegment content;
+    private final @Nullable Path dataDirectory;
+    private final String nodeId;
+    private MemorySegment content = Arena.ofAuto().allocate(ValueLayout.JAVA_LONG);
 
-    private SharedMemoryFile(MemorySegment content) {
-        this.content = content;
+    /**
+     * Until {@link #selectCluster}, and without shared memory, the value lasts only as long as the process.
+     *
+     * @param dataDirectory locked by the caller; null for a temporary node, which gets no file
+     */
+    public SharedMemoryFile(@Nullable Path dataDirectory, String nodeId) {
+        this.dataDirectory = dataDirectory;
+        this.nodeId = nodeId;
     }
 
-    /** The caller must have locked {@code dataDirectory}. Without shared memory, the value lasts only as long as the process. */
-    public static SharedMemoryFile open(Path dataDirectory) {
-        try (FileChannel channel = FileChannel.open(findOrCreateFile(dataDirectory), READ, WRITE, NOFOLLOW_LINKS)) {
+    @Override
+    public void selectCluster(long clusterId) {
+        if (dataDirectory == null) {
+            return;
+        }
+        String identity = Long.toHexString(clusterId) + "-" + nodeId + "@";
+        try (FileChannel channel =
+                FileChannel.open(findOrCreateFile(dataDirectory, identity), READ, WRITE, NOFOLLOW_LINKS)) {
             if (channel.size() < Long.BYTES) {
                 // A store to an unallocated page of a full file system would raise SIGBUS.
                 channel.write(ByteBuffer.allocate(Long.BYTES));
             }
-            return new SharedMemoryFile(channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES, Arena.ofAuto()));
+            content = channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES, Arena.ofAuto());
         } catch (IOException e) {
             LOGGER.warn("Cannot use {}, so each restart of this node counts as a reboot: {}", DIRECTORY, e.toString());
-            return new SharedMemoryFile(Arena.ofAuto().allocate(ValueLayout.JAVA_LONG));
         }
     }
 
@@ -81,16 +95,27 @@ public final class SharedMemoryFile implements MachineMemory {
         return files;
     }
 
-    private static Path findOrCreateFile(Path dataDirectory) throws IOException {
+    private static Path findOrCreateFile(Path dataDirectory, String identity) throws IOException {
+        String prefix = toFilePrefix(dataDirectory) + identity;
         // The new file also tells this process's user, who may have no name in a container.
-        Path newFile = Files.createTempFile(DIRECTORY, toFilePrefix(dataDirectory), "");
+        Path newFile = Files.createTempFile(DIRECTORY, prefix, "");
+        Path anonymousFile = null;
         for (Path file : listFiles(dataDirectory)) {
-            if (!file.equals(newFile) && Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(newFile))) {
+            String name = file.getFileName().toString();
+            boolean hasIdentity = name.startsWith(prefix);
+            if (file.equals(newFile)
+                    || (!hasIdentity && name.contains("@"))
+                    || !Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(newFile))) {
+                continue;
+            }
+            if (hasIdentity) {
                 Files.delete(newFile);
                 return file;
             }
+            anonymousFile = file;
         }
-        return newFile;
+        // The previous release named its file by the path alone. Without it, an upgrade would count as a reboot.
+        return anonymousFile == null ? newFile : Files.move(anonymousFile, newFile, StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static String toFilePrefix(Path dataDirectory) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public final class NodeSecurity {
                     (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
             certificate.checkValidity();
             return certificate.getNotAfter().toInstant();
+        } catch (CertificateNotYetValidException e) {
+            // Not a usage error, after which a service manager would not restart the node.
+            throw new IOException(file + " is not valid yet (" + e.getMessage() + "); check this machine's clock", e);
         } catch (CertificateException e) {
             throw new IllegalArgumentException(
                     file + " is not valid now (" + e.getMessage() + "); renew it with `orthant certificates`", e);

@@ -11,6 +11,7 @@ import io.orthant.server.transport.Transport.Lane;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,8 @@ final class Connection extends ByteToMessageDecoder {
     private final ArrayDeque<ByteBuf> unsentFrames = new ArrayDeque<>();
     private Lane lane;
     private @Nullable String peerNodeId;
-    private long peerClusterId;
+    private @Nullable Hello peerHello;
+    private @Nullable Consumer<@Nullable Hello> probeCallback;
     private @Nullable Channel channel;
     private @Nullable ByteBuf openFrame;
     private long queuedBytes;
@@ -68,6 +70,11 @@ final class Connection extends ByteToMessageDecoder {
         this.peerNodeId = peerNodeId;
         this.lane = lane;
         setCumulator(Frames::cumulate);
+    }
+
+    /** Makes this outgoing connection end after the peer's {@link Hello}. {@code callback} receives that, or null. */
+    void setProbeCallback(Consumer<@Nullable Hello> callback) {
+        probeCallback = callback;
     }
 
     Lane getLane() {
@@ -154,7 +161,9 @@ final class Connection extends ByteToMessageDecoder {
         if (channel != null && channel.isActive()) {
             ByteBuf frame = Frames.beginFrame(NettyTransport.ALLOCATOR, Frames.HELLO);
             TransportOptions options = transport.getOptions();
-            new Hello(options.nodeId(), options.advertisedAddress(), transport.getClusterId(), peerNodeId, lane)
+            String nodeId = probeCallback == null ? options.nodeId() : transport.getProbeId();
+            long clusterId = probeCallback == null ? transport.getClusterId() : 0;
+            new Hello(nodeId, options.advertisedAddress(), clusterId, peerNodeId, lane)
                     .writeTo(frame, options.protocolVersion());
             channel.writeAndFlush(Frames.finishFrame(frame));
         }
@@ -207,6 +216,9 @@ final class Connection extends ByteToMessageDecoder {
             channel.close();
         }
         transport.handleClosed(this, reason);
+        if (probeCallback != null) {
+            probeCallback.accept(peerHello);
+        }
     }
 
     @Override
@@ -244,8 +256,8 @@ final class Connection extends ByteToMessageDecoder {
             byte kind = body.readByte();
             if (kind == Frames.HELLO) {
                 handleHello(Hello.readFrom(body, transport.getOptions().protocolVersion()));
-            } else if (kind == Frames.MESSAGES && peerNodeId != null && isEstablished) {
-                handleMessages(peerNodeId, body);
+            } else if (kind == Frames.MESSAGES && peerHello != null && isEstablished) {
+                handleMessages(peerHello, body);
             } else {
                 throw new CorruptedFrameException("unexpected frame kind " + kind);
             }
@@ -256,6 +268,22 @@ final class Connection extends ByteToMessageDecoder {
     private void handleHello(Hello hello) {
         String nodeId = transport.getOptions().nodeId();
         long clusterId = transport.getClusterId();
+        if (probeCallback != null) {
+            peerHello = hello;
+            close("the probe is answered");
+            return;
+        }
+        if (hello.isProbe()) {
+            if (!hello.nodeId().equals(transport.getProbeId())) {
+                sendHello();
+            }
+            close("the peer is a probe");
+            return;
+        }
+        if (transport.isSuspended()) {
+            close("this node is suspended");
+            return;
+        }
         if (hello.nodeId().equals(nodeId)) {
             close("the peer has this node's ID");
             return;
@@ -270,7 +298,7 @@ final class Connection extends ByteToMessageDecoder {
             throw new CorruptedFrameException("node " + hello.nodeId() + " belongs to another cluster");
         }
         peerNodeId = hello.nodeId();
-        peerClusterId = hello.clusterId();
+        peerHello = hello;
         recordReceipt(false);
         if (!isEstablished) {
             isEstablished = true;
@@ -285,7 +313,7 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
-    private void handleMessages(String senderNodeId, ByteBuf body) {
+    private void handleMessages(Hello sender, ByteBuf body) {
         recordReceipt(body.isReadable());
         TransportMetrics metrics = transport.getMetrics(lane);
         metrics.receivedBytes += body.readableBytes();
@@ -299,7 +327,7 @@ final class Connection extends ByteToMessageDecoder {
                 metrics.unknownMessageCount++;
                 continue;
             }
-            transport.handleMessage(senderNodeId, peerClusterId, message);
+            transport.handleMessage(sender, message);
         }
     }
 

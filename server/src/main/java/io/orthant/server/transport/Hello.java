@@ -22,6 +22,13 @@ record Hello(
 
     private static final RecordCodec CODEC = new RecordCodec(List.of(Hello.class));
 
+    /** No node ID has this character. A probe appends it to its sender's, so that no peer takes it for that node. */
+    static final String PROBE_SEPARATOR = "@";
+
+    boolean isProbe() {
+        return nodeId.contains(PROBE_SEPARATOR);
+    }
+
     void writeTo(ByteBuf output, int protocolVersion) {
         CODEC.encode(this, output.writeInt(MAGIC).writeInt(protocolVersion));
     }

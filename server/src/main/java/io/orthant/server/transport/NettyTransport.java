@@ -26,6 +26,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,9 +59,13 @@ public final class NettyTransport implements Transport {
     /** A few system calls per snapshot chunk; Netty shrinks the buffer again for small messages. */
     private static final int MAX_READ_BYTES = 256 << 10;
 
+    /** A duplicate sends many messages until it has exited. */
+    private static final long DUPLICATE_PROBE_INTERVAL_NANOS = 500_000_000;
+
     private static final class Peer {
         final @Nullable Connection[] connectionsByLane = new Connection[Lane.values().length];
-        String address;
+        final String address;
+        boolean isProbing;
         long reconnectDelayNanos;
         long reconnectTime;
 
@@ -76,6 +82,9 @@ public final class NettyTransport implements Transport {
     private final Map<String, Connection> seedConnectionsByAddress = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final String probeId;
+    private BiConsumer<String, String> duplicateListener = (_, _) -> {};
+    private boolean isSuspended;
     private @Nullable Record greeting;
     private long clusterId;
     private long queuedBytes;
@@ -84,6 +93,7 @@ public final class NettyTransport implements Transport {
     public NettyTransport(NettyEventLoop loop, TransportOptions options, MeterRegistry metrics) {
         this.loop = loop;
         this.options = options;
+        probeId = options.nodeId() + Hello.PROBE_SEPARATOR + UUID.randomUUID();
         metricsByLane = Arrays.stream(Lane.values())
                 .map(lane -> new TransportMetrics(metrics, lane))
                 .toList();
@@ -150,11 +160,31 @@ public final class NettyTransport implements Transport {
 
     @Override
     public void sendToAddress(String address, Record message) {
-        if (!address.equals(options.advertisedAddress())) {
+        if (!isSuspended && !address.equals(options.advertisedAddress())) {
             seedConnectionsByAddress
                     .computeIfAbsent(address, _ -> openConnection(address, null, Lane.INTERACTIVE))
                     .enqueueMessage(message);
         }
+    }
+
+    @Override
+    public void probeNode(String nodeId, String address, Consumer<@Nullable String> callback) {
+        openConnection(address, null, Lane.INTERACTIVE).setProbeCallback(hello -> {
+            String runningAddress = hello != null && hello.nodeId().equals(nodeId) && hello.clusterId() == clusterId
+                    ? hello.address()
+                    : null;
+            loop.execute(() -> callback.accept(runningAddress));
+        });
+    }
+
+    @Override
+    public void setSuspended(boolean isSuspended) {
+        this.isSuspended = isSuspended;
+    }
+
+    @Override
+    public void setDuplicateListener(BiConsumer<String, String> listener) {
+        duplicateListener = listener;
     }
 
     @Override
@@ -178,6 +208,15 @@ public final class NettyTransport implements Transport {
     @Nullable
     Record getGreeting() {
         return greeting;
+    }
+
+    boolean isSuspended() {
+        return isSuspended;
+    }
+
+    /** Returns the sender that this process names in its probes, by which it recognizes its own. */
+    String getProbeId() {
+        return probeId;
     }
 
     TransportOptions getOptions() {
@@ -212,10 +251,33 @@ public final class NettyTransport implements Transport {
         unflushedConnections.add(connection);
     }
 
-    void handleMessage(String senderNodeId, long senderClusterId, Record message) {
-        if (MessageDispatcher.isAdmissible(message, clusterId, senderClusterId)) {
-            loop.runTask(() -> dispatcher.dispatchMessage(senderNodeId, message));
+    void handleMessage(Hello sender, Record message) {
+        if (!MessageDispatcher.isAdmissible(message, clusterId, sender.clusterId())) {
+            return;
         }
+        Peer peer = peersByNodeId.get(sender.nodeId());
+        if (message instanceof JoinMessage || peer == null || peer.address.equals(sender.address())) {
+            loop.runTask(() -> dispatcher.dispatchMessage(sender.nodeId(), message));
+        } else if (!peer.isProbing) {
+            probeKnownAddress(peer, sender);
+        }
+    }
+
+    /** Decides whether {@code sender} has moved, or is a second process that must not take over the traffic of {@code peer}. */
+    private void probeKnownAddress(Peer peer, Hello sender) {
+        peer.isProbing = true;
+        probeNode(sender.nodeId(), peer.address, runningAddress -> {
+            if (!peer.equals(peersByNodeId.get(sender.nodeId()))) {
+                return;
+            }
+            if (runningAddress == null || runningAddress.equals(sender.address())) {
+                setAddress(sender.nodeId(), sender.address());
+            } else {
+                LOG.warn("Refusing a second node {} at {}", sender.nodeId(), sender.address());
+                duplicateListener.accept(sender.address(), runningAddress);
+                loop.schedule(DUPLICATE_PROBE_INTERVAL_NANOS, () -> peer.isProbing = false);
+            }
+        });
     }
 
     /**
@@ -225,11 +287,7 @@ public final class NettyTransport implements Transport {
     void handleEstablished(Connection connection, Hello hello) {
         Peer peer = peersByNodeId.computeIfAbsent(hello.nodeId(), _ -> new Peer(hello.address()));
         if (!peer.address.equals(hello.address())) {
-            // A second process that was started with a member's ID must not take over that member's traffic.
-            if (hello.clusterId() == 0 || seedConnectionsByAddress.containsValue(connection)) {
-                return;
-            }
-            peer.address = hello.address();
+            return;
         }
         peer.reconnectDelayNanos = 0;
         Connection current = peer.connectionsByLane[connection.getLane().ordinal()];
@@ -274,7 +332,7 @@ public final class NettyTransport implements Transport {
 
     private @Nullable Connection findOrOpenConnection(String nodeId, Lane lane) {
         Peer peer = peersByNodeId.get(nodeId);
-        if (peer == null) {
+        if (peer == null || isSuspended) {
             return null;
         }
         if (peer.connectionsByLane[lane.ordinal()] == null

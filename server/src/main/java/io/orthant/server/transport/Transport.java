@@ -1,6 +1,8 @@
 package io.orthant.server.transport;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Node-to-node messages, which are immutable records. A message may be lost, delayed, duplicated or reordered. Only the
@@ -35,11 +37,23 @@ public interface Transport {
     /** Adds a listener for the ID of a node whose connection broke or could not be opened. */
     void addDisconnectListener(Consumer<String> listener);
 
-    /** Sets the {@code host:port} of a node. An incoming connection also tells the address of its sender. */
+    /** Sets the {@code host:port} of a node. A message from another address moves it there, unless the node still answers here. */
     void setAddress(String nodeId, String address);
 
     /** Sends {@code message} to a seed whose node ID is not known yet. */
     void sendToAddress(String address, Record message);
+
+    /**
+     * Asks whether another process at {@code address} is the node {@code nodeId} of this cluster. {@code callback} receives the address
+     * that it advertises, or null if none has answered within a few seconds. The probe has no effect on that process.
+     */
+    void probeNode(String nodeId, String address, Consumer<@Nullable String> callback);
+
+    /** While suspended, this process sends and answers only probes. */
+    void setSuspended(boolean isSuspended);
+
+    /** The listener receives the address of a process whose messages are dropped, and that of the running node whose ID it has. */
+    void setDuplicateListener(BiConsumer<String, String> listener);
 
     /**
      * Sets the cluster ID, which is 0 before the node has joined. Nodes with different nonzero IDs exchange nothing, and

@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,6 +72,28 @@ class NodeTest {
         SharedMemoryFile.deleteFile(directory);
     }
 
+    @Test
+    void haltsAfterAFatalErrorWhileItStopsButStillServes() throws IOException {
+        List<Integer> exitStatuses = new CopyOnWriteArrayList<>();
+        Node node = Node.start(
+                createOptions(
+                        "n1",
+                        NodeIdentityTest.findFreeAddress(),
+                        NodeIdentityTest.findFreeAddress(),
+                        null,
+                        List.of(),
+                        SecurityOptions.LOOPBACK_ONLY),
+                Duration.ZERO,
+                exitStatuses::add);
+        // The last resource is closed first, before the leaderships move and the requests drain.
+        node.addResource(() -> node.haltProcess(new IllegalStateException("injected by the test")));
+
+        node.close();
+        node.haltProcess(new IllegalStateException("injected after the stop"));
+
+        assertThat(exitStatuses).containsExactly(70);
+    }
+
     private NodeAddresses resolveAddresses(String listenAddress, String advertisedAddress, SecurityOptions security)
             throws IOException {
         return NodeAddresses.resolve(
@@ -79,14 +102,30 @@ class NodeTest {
 
     private NodeOptions createOptions(
             String nodeId, String listenAddress, String advertisedAddress, SecurityOptions security) {
-        return new NodeOptions(
+        return createOptions(
                 nodeId,
-                directory,
                 "127.0.0.1:7700",
-                null,
                 listenAddress,
                 advertisedAddress,
                 List.of("localhost:7701", "localhost:7703"),
+                security);
+    }
+
+    private NodeOptions createOptions(
+            String nodeId,
+            String httpAddress,
+            String listenAddress,
+            String advertisedAddress,
+            List<String> seedAddresses,
+            SecurityOptions security) {
+        return new NodeOptions(
+                nodeId,
+                directory,
+                httpAddress,
+                null,
+                listenAddress,
+                advertisedAddress,
+                seedAddresses,
                 "",
                 security,
                 Duration.ofSeconds(1),

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Real placement and replica code on simulated machines, named n0, n1 and so on. Node n0 is the only seed. */
+/** Real placement and replica code on simulated machines, named n0, n1 and so on. Node n0 is the default seed. */
 final class PlacementCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(100);
     static final long CHUNK = 1 << IdInterval.CHUNK_BITS;
@@ -45,6 +45,7 @@ final class PlacementCluster {
 
     final Simulation simulation;
     private final Map<String, TestNode> nodes = new LinkedHashMap<>();
+    private final Map<String, List<String>> seedAddressesByNodeId = new LinkedHashMap<>();
     private final int zoneCount;
     private long writeSequence;
 
@@ -69,6 +70,15 @@ final class PlacementCluster {
         }
     }
 
+    /** Takes effect at the node's next start. */
+    void setSeeds(String nodeId, String... seedNodeIds) {
+        seedAddressesByNodeId.put(
+                nodeId,
+                Arrays.stream(seedNodeIds)
+                        .map(seedNodeId -> seedNodeId + ":7701")
+                        .toList());
+    }
+
     void restartNode(String nodeId) {
         startNode(getNode(nodeId).machine);
     }
@@ -81,7 +91,7 @@ final class PlacementCluster {
                 machine.getAddress(),
                 "http://" + machine.getNodeId(),
                 getZone(machine.getNodeId()),
-                List.of("n0:7701"));
+                seedAddressesByNodeId.getOrDefault(machine.getNodeId(), List.of("n0:7701")));
         Placement placement = new Placement(environment, process.getTransport(), replicas, options);
         environment.loop().execute(() -> {
             placement.start();

@@ -7,6 +7,7 @@ import io.orthant.bitmap.segment.InputFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,7 +15,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectoryDiskTest {
     @TempDir
@@ -89,5 +94,33 @@ class DirectoryDiskTest {
         }
         assertThat(Files.getPosixFilePermissions(sharedDirectory.resolve("file")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void doesNotReportAnErrorOfTheEnvironmentAsDamage() throws IOException {
+        // Like EMFILE, ELOOP says nothing about the content of the file.
+        Files.createSymbolicLink(directory.resolve("state"), directory.resolve("state"));
+        try (DirectoryDisk disk = DirectoryDisk.open(directory)) {
+            assertThatThrownBy(() -> disk.readFile("state"))
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(UnreadableFileException.class);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void refusesToOpenAfterAnFsyncErrorThatIsNoDamage() throws IOException {
+        // The fsync of this regular file fails with EINVAL, which stands in for ENOSPC.
+        Files.createSymbolicLink(directory.resolve("state"), Path.of("/proc/version"));
+        assertThatThrownBy(() -> DirectoryDisk.open(directory)).hasMessageContaining("cannot fsync state");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,true", "12,false", "24,false", "28,false", "122,false"})
+    void classifiesErrorNumber(int errorNumber, boolean isDamage) {
+        String message = DamageErrors.describeError(errorNumber);
+        assertThat(DamageErrors.isDamage(new IOException(message))).isEqualTo(isDamage);
+        assertThat(DamageErrors.isDamage(new FileSystemException("state", null, message)))
+                .isEqualTo(isDamage);
     }
 }

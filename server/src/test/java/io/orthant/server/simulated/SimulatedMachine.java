@@ -3,6 +3,8 @@ package io.orthant.server.simulated;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.server.runtime.MachineMemory;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A host: a disk, shared memory and a wall clock, which outlive the node's processes. */
@@ -13,7 +15,8 @@ public final class SimulatedMachine implements MachineMemory {
     private final String nodeId;
     private final SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
-    private long memoryValue;
+    private final Map<Long, Long> memoryValuesByClusterId = new HashMap<>();
+    private long clusterId;
     private double slowdown = 1;
     private long wallClockOffsetMillis = 1_800_000_000_000L;
     private long maxWorkerDelayNanos = 500_000;
@@ -37,15 +40,20 @@ public final class SimulatedMachine implements MachineMemory {
     }
 
     @Override
+    public void selectCluster(long clusterId) {
+        this.clusterId = clusterId;
+    }
+
+    @Override
     public long loadValue() {
-        return memoryValue;
+        return memoryValuesByClusterId.getOrDefault(clusterId, 0L);
     }
 
     @Override
     public void storeValue(long value) {
         // The task in which the power fails runs to its end.
         if (findProcess() != null) {
-            memoryValue = value;
+            memoryValuesByClusterId.put(clusterId, value);
         }
     }
 
@@ -63,6 +71,7 @@ public final class SimulatedMachine implements MachineMemory {
             throw new IllegalStateException("node " + nodeId + " is already running");
         }
         simulation.trace(() -> nodeId + " starts");
+        clusterId = 0;
         process = new SimulatedProcess(simulation, this, heapBytes, metrics);
         return process;
     }
@@ -82,7 +91,7 @@ public final class SimulatedMachine implements MachineMemory {
         if (process != null) {
             process.stop();
         }
-        memoryValue = 0;
+        memoryValuesByClusterId.clear();
         disk.loseUnsyncedWrites();
     }
 

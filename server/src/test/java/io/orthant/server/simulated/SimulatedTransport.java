@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,19 @@ public final class SimulatedTransport implements Transport {
             network.sendMessage(process, receiver, Lane.INTERACTIVE, message);
         }
     }
+
+    /** A simulated node has one address and one process, so no probe finds a second one. */
+    @Override
+    public void probeNode(String nodeId, String address, Consumer<@Nullable String> callback) {
+        callback.accept(null);
+    }
+
+    /** Probes end at once, so no message meets a suspended node. */
+    @Override
+    public void setSuspended(boolean isSuspended) {}
+
+    @Override
+    public void setDuplicateListener(BiConsumer<String, String> listener) {}
 
     @Override
     public void setClusterId(long clusterId) {

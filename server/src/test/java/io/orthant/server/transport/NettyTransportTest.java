@@ -231,6 +231,41 @@ class NettyTransportTest {
     }
 
     @Test
+    void secondProcessTakesOverANodeIdOnlyOnceTheFirstHasStopped() throws Exception {
+        Endpoint peer = new Endpoint("n1", 7);
+        Endpoint original = new Endpoint("n2", 7);
+        original.sendFirstMessage(peer, createData(1));
+        peer.takeData();
+
+        Endpoint copy = new Endpoint("n2", 7);
+        copy.sendFirstMessage(peer, createData(2));
+        copy.sendMessage("n1", new Join(3));
+        assertThat(peer.messages.take()).isEqualTo(new Join(3));
+        peer.sendMessage("n2", createData(4));
+        assertThat(original.takeData().number()).isEqualTo(4);
+
+        original.loop.close();
+        while (peer.messages.poll(50, TimeUnit.MILLISECONDS) == null) {
+            copy.sendMessage("n1", createData(5));
+        }
+        peer.sendMessage("n2", createData(6));
+        assertThat(copy.takeData().number()).isEqualTo(6);
+    }
+
+    @Test
+    void nodeOfAnotherClusterDoesNotMoveAnAddressBeforeTheJoin() throws Exception {
+        Endpoint joiner = new Endpoint("n2", 0);
+        Endpoint seed = new Endpoint("n1", 7);
+        joiner.runOnLoop(() -> joiner.transport.setAddress("n1", seed.getAddress()));
+        new Endpoint("n1", 8).sendFirstMessage(joiner, new Join(1));
+        joiner.messages.take();
+
+        joiner.sendMessage("n1", new Join(2));
+
+        assertThat(seed.messages.poll(20, TimeUnit.SECONDS)).isEqualTo(new Join(2));
+    }
+
+    @Test
     void boundsTheQueueOfASilentPeerAndThenDisconnects() throws Exception {
         Endpoint sender = new Endpoint("n1", 7);
         Endpoint receiver = new Endpoint("n2", 7);
