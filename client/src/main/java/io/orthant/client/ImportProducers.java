@@ -3,12 +3,19 @@ package io.orthant.client;
 import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +29,9 @@ final class ImportProducers {
     /** A stream can be recognized only by what is read before it is sent. */
     static final int IDENTIFYING_BYTES = 64 << 10;
 
+    /** What those bytes hold at any level of compression, after the headers. */
+    private static final int IDENTIFYING_CONTENT_BYTES = IDENTIFYING_BYTES / 2;
+
     /** Failures must not accumulate; a loader has far fewer imports in flight. */
     private static final int MAX_FAILURE_COUNT = 1024;
 
@@ -29,8 +39,36 @@ final class ImportProducers {
     record Identity(ImportFormat format, @Nullable String tag, boolean replace, long startChecksum) {
         static Identity of(ImportParameters parameters, byte[] bodyStart) {
             CRC32C checksum = new CRC32C();
-            checksum.update(bodyStart, 0, Math.min(bodyStart.length, IDENTIFYING_BYTES));
+            checksum.update(readContentStart(
+                    parameters.format(), Arrays.copyOf(bodyStart, Math.min(bodyStart.length, IDENTIFYING_BYTES))));
             return new Identity(parameters.format(), parameters.tag(), parameters.replace(), checksum.getValue());
+        }
+
+        /** Gzip and zip headers hold the current time, so a repetition that compresses its content again has other bytes. */
+        private static byte[] readContentStart(ImportFormat format, byte[] bodyStart) {
+            InputStream body = new ByteArrayInputStream(bodyStart);
+            try (InputStream content = openGzip(body)) {
+                if (format != ImportFormat.PARTS) {
+                    return content instanceof GZIPInputStream
+                            ? content.readNBytes(IDENTIFYING_CONTENT_BYTES)
+                            : bodyStart;
+                }
+                try (ZipInputStream parts = new ZipInputStream(content)) {
+                    parts.getNextEntry();
+                    try (InputStream firstPart = openGzip(new BufferedInputStream(parts))) {
+                        return firstPart.readNBytes(IDENTIFYING_CONTENT_BYTES);
+                    }
+                }
+            } catch (IOException | IllegalArgumentException e) {
+                return bodyStart; // It is a bitmap that starts like gzip, or the node reports the damage.
+            }
+        }
+
+        private static InputStream openGzip(InputStream input) throws IOException {
+            input.mark(2);
+            int magic = input.read() | input.read() << Byte.SIZE;
+            input.reset();
+            return magic == GZIPInputStream.GZIP_MAGIC ? new GZIPInputStream(input) : input;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.orthant.cli.command;
 
 import io.orthant.client.OrthantClient;
+import io.orthant.server.ingest.TableImportReader;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,8 +21,10 @@ public final class DeleteUsersCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        long idCount =
-                userIds.sendUserIds(connection, suppresses ? OrthantClient::suppressUsers : OrthantClient::deleteUsers);
+        long idCount = userIds.sendUserIds(
+                connection,
+                TableImportReader::readUserIds,
+                suppresses ? OrthantClient::suppressUsers : OrthantClient::deleteUsers);
         System.err.println(
                 (suppresses ? "Deleted and suppressed " : "Deleted ") + Terminal.formatNumber(idCount) + " user IDs");
         return 0;

@@ -1,6 +1,7 @@
 package io.orthant.cli.command;
 
 import io.orthant.client.OrthantClient;
+import io.orthant.server.ingest.TableImportReader;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -16,7 +17,8 @@ public final class UnsuppressUsersCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        long idCount = userIds.sendUserIds(connection, OrthantClient::unsuppressUsers);
+        long idCount = userIds.sendUserIds(
+                connection, TableImportReader::readUnsuppressedUserIds, OrthantClient::unsuppressUsers);
         System.err.println("Unsuppressed " + Terminal.formatNumber(idCount) + " user IDs");
         return 0;
     }

@@ -7,7 +7,6 @@ import io.orthant.cli.importing.Source;
 import io.orthant.client.OrthantClient;
 import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.ingest.InvalidImportException;
-import io.orthant.server.ingest.TableImportReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +26,11 @@ final class UserIdArguments {
     /** A tenth of the limit of one request. */
     private static final int IDS_PER_REQUEST = 100_000;
 
+    /** Reads the IDs of a file, and returns the names of its ignored columns. */
+    interface TableReader {
+        List<String> readUserIds(InputStream input, IdScheme scheme, Consumer<IdSet> userIds) throws IOException;
+    }
+
     @Parameters(paramLabel = "ID")
     private List<String> arguments = new ArrayList<>();
 
@@ -37,7 +41,8 @@ final class UserIdArguments {
     private @Nullable Path file;
 
     /** Passes the IDs to {@code sender} in parts, and returns their number. All input is validated before the first part. */
-    long sendUserIds(ConnectionOptions connection, BiConsumer<OrthantClient, List<String>> sender) throws IOException {
+    long sendUserIds(ConnectionOptions connection, TableReader reader, BiConsumer<OrthantClient, List<String>> sender)
+            throws IOException {
         if (arguments.isEmpty() && file == null) {
             throw new IllegalArgumentException("pass user IDs or --file");
         }
@@ -46,7 +51,7 @@ final class UserIdArguments {
             List<IdSet> parts = new ArrayList<>();
             parts.add(parseArguments(scheme));
             if (file != null) {
-                readUserIds(file, scheme, parts::add);
+                readUserIds(file, reader, scheme, parts::add);
             }
             parts.forEach(part -> sendPart(scheme, part, texts -> sender.accept(client, texts)));
             return parts.stream().mapToLong(IdSet::getCardinality).sum();
@@ -73,9 +78,10 @@ final class UserIdArguments {
         }
     }
 
-    private static void readUserIds(Path file, IdScheme scheme, Consumer<IdSet> userIds) throws IOException {
+    private static void readUserIds(Path file, TableReader reader, IdScheme scheme, Consumer<IdSet> userIds)
+            throws IOException {
         try (InputStream input = Source.openFile(file)) {
-            ImportCommand.printIgnoredColumns(TableImportReader.readUserIds(input, scheme, userIds));
+            ImportCommand.printIgnoredColumns(reader.readUserIds(input, scheme, userIds));
         } catch (InvalidImportException | ZipException | EOFException e) {
             throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
         }

@@ -8,6 +8,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.ImportResponse;
+import io.orthant.server.ingest.Importer;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -48,6 +49,11 @@ public final class BulkImport {
 
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(250);
 
+    /** As a node ends the detail of an error. */
+    private static final String NO_EFFECT = "nothing was imported";
+
+    private static final String PARTIAL_EFFECT = "a part of the input may be imported";
+
     /** How far an import is. Bytes are those of the sources as stored; pairs are durable. */
     public record Progress(int finishedSourceCount, int sourceCount, long readBytes, long totalBytes, long pairCount) {}
 
@@ -86,16 +92,15 @@ public final class BulkImport {
 
     /** Imports files, directories and zip archives. Call it once. */
     public void importPaths(List<Path> paths) throws IOException, InterruptedException {
-        try (SourceList list = new SourceList(warnings);
+        try (SourceList list = new SourceList(settings, warnings);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
-            for (Path path : paths) {
-                list.add(path);
-            }
-
+            list.addPaths(paths);
             totalBytes = list.getSources().stream().mapToLong(Source::byteCount).sum();
             sources = list.getSources();
             if (isOneInput(paths)) {
-                sendWithRetries(sources.size() + " files", true, this::uploadParts);
+                sources.forEach(this::verifySource);
+                sendWithRetries(
+                        sources.size() + " files", sources.stream().allMatch(Source::isRepeatable), this::uploadParts);
                 return;
             }
             validate(sources);
@@ -136,12 +141,35 @@ public final class BulkImport {
     }
 
     private boolean isOneInput(List<Path> paths) {
+        if (sources.size() < 2) {
+            return false;
+        }
+        if (settings.replaces()) {
+            // Separate requests would replace one another. Only the upload can see the format of a pipe.
+            return settings.columns().hasTagColumns()
+                    || (settings.tag() != null
+                            && sources.stream().filter(Source::isRepeatable).allMatch(settings::isTable));
+        }
         boolean isDirectory = paths.size() == 1 && Files.isDirectory(paths.getFirst());
         boolean hasCommonTags = settings.columns().hasTagColumns() || (isDirectory && settings.tag() != null);
-        return sources.size() > 1
-                && hasCommonTags
-                && (settings.replaces() || totalBytes <= MAX_JOINED_BYTES)
-                && sources.stream().allMatch(settings::isTable);
+        return hasCommonTags
+                && totalBytes <= MAX_JOINED_BYTES
+                && sources.stream().allMatch(source -> source.isRepeatable() && settings.isTable(source));
+    }
+
+    /** A replace needs no verification, since it takes effect only after its whole input. */
+    private Source verifySource(Source source) {
+        try {
+            return settings.replaces() ? source : source.verifyChecksums();
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "cannot read " + source.location() + ": " + Source.describeReadError(e) + "; " + describeNoEffect(),
+                    e);
+        }
+    }
+
+    private String describeNoEffect() {
+        return uploads.size() > 1 ? "nothing was imported from this input" : NO_EFFECT;
     }
 
     private long uploadParts() throws IOException {
@@ -162,15 +190,22 @@ public final class BulkImport {
 
     /** Returns the pairs that became durable. Errors name the command's options instead of the request's parameters. */
     private long uploadBody(ImportParameters parameters, InputStream body) throws IOException {
+        AtomicLong sentBytes = new AtomicLong();
         try {
-            ImportResponse response = client.importData(parameters, body);
+            ImportResponse response = client.importData(parameters, Source.countBytes(body, sentBytes::addAndGet));
             ignoredColumns.addAll(response.ignoredColumns());
 
             return response.updateCount();
+        } catch (IOException e) {
+            boolean mayBeImported = !settings.replaces() && sentBytes.get() > Importer.VALIDATED_BODY_BYTES;
+            throw new IOException(Source.describeReadError(e) + "; " + (mayBeImported ? PARTIAL_EFFECT : NO_EFFECT), e);
         } catch (OrthantException e) {
             String detail = e.getDetail().replace("allow_empty=true", "--allow-empty");
             if (settings.tag() == null && settings.columns().idColumn() == null && detail.contains("found no header")) {
                 detail += "; for a list of IDs, pass --tag; for other columns, --id-column and --tag-columns";
+            }
+            if (e.getCode() == ErrorCode.TRANSPORT) {
+                detail += "; " + (settings.replaces() ? "the replace may have taken effect" : PARTIAL_EFFECT);
             }
             throw new OrthantException(e.getCode(), detail, e.getFailedRanges(), e);
         }
@@ -201,7 +236,7 @@ public final class BulkImport {
             for (int index = nextSourceIndex.getAndIncrement();
                     index < uploads.size() && !hasFailed.get();
                     index = nextSourceIndex.getAndIncrement()) {
-                Source source = uploads.get(index);
+                Source source = verifySource(uploads.get(index));
                 Bundle target = bundle;
                 sendWithRetries(source.location(), source.isRepeatable(), () -> uploadSource(source, target));
                 if (bundle.bytes.size() >= BUNDLE_BYTES) {
@@ -255,18 +290,24 @@ public final class BulkImport {
     }
 
     private void sendWithRetries(String location, boolean isRepeatable, Upload upload) throws InterruptedException {
+        boolean mayHaveApplied = false;
         for (int attempt = 1; ; attempt++) {
             try {
                 pairCount.addAndGet(upload.send());
                 return;
-            } catch (IOException e) {
-                throw Source.createReadError(location, e);
-            } catch (UncheckedIOException e) {
-                throw Source.createReadError(location, Objects.requireNonNull(e.getCause()));
+            } catch (IOException | UncheckedIOException e) {
+                IOException cause =
+                        e instanceof IOException checked ? checked : (IOException) Objects.requireNonNull(e.getCause());
+                throw new IllegalArgumentException(
+                        "cannot read " + location + ": "
+                                + correctEffect(Source.describeReadError(cause), mayHaveApplied),
+                        e);
             } catch (OrthantException e) {
                 if (!e.getCode().isRetryable() || !isRepeatable || attempt == MAX_ATTEMPTS) {
-                    throw new OrthantException(e.getCode(), location + ": " + e.getDetail(), e.getFailedRanges(), e);
+                    String detail = correctEffect(e.getDetail(), mayHaveApplied);
+                    throw new OrthantException(e.getCode(), location + ": " + detail, e.getFailedRanges(), e);
                 }
+                mayHaveApplied |= e.getCode() != ErrorCode.OVERLOADED;
                 if (e.getCode() == ErrorCode.OVERLOADED) {
                     // Backpressure is not a failure, so it never uses up the last attempt.
                     attempt = Math.min(attempt, MAX_ATTEMPTS / 2);
@@ -276,6 +317,13 @@ public final class BulkImport {
                 Thread.sleep(FIRST_BACKOFF.multipliedBy(1L << (attempt - 1)));
             }
         }
+    }
+
+    /** The error of one request knows nothing of other inputs, or of an earlier attempt that {@code mayHaveApplied}. */
+    private String correctEffect(String detail, boolean mayHaveApplied) {
+        return detail.replace(
+                NO_EFFECT,
+                mayHaveApplied ? "this attempt imported nothing, but an earlier one may have" : describeNoEffect());
     }
 
     /** Bitmaps that wait to be sent in one request. */

@@ -41,14 +41,22 @@ public record ImportSettings(
     /** Peeks at {@code content} without consuming it. */
     ImportParameters chooseParameters(Source source, BufferedInputStream content) throws IOException {
         ImportFormat sourceFormat = format != null ? format : detectFormat(content);
+        String sourceTag = derivesTag(source, sourceFormat) ? deriveTag(source) : tag;
+        return new ImportParameters(sourceFormat, sourceTag, replaces, allowsEmpty, columns);
+    }
+
+    private boolean derivesTag(Source source, ImportFormat sourceFormat) {
         boolean needsTag = switch (sourceFormat) {
             case IDS, ROARING32, ROARING64 -> true;
-            case CSV ->
-                format == null && !columns.hasTagColumns() && source.isZipEntry() && !source.hasTableExtension();
+            case CSV -> format == null && source.isZipEntry() && !source.hasTableExtension();
             case BUNDLE, PARTS -> false;
         };
-        String sourceTag = tag == null && (needsTag || !tagPrefix.isEmpty()) ? deriveTag(source) : tag;
-        return new ImportParameters(sourceFormat, sourceTag, replaces, allowsEmpty, columns);
+        return tag == null && !columns.hasTagColumns() && (needsTag || !tagPrefix.isEmpty());
+    }
+
+    /** Returns whether a source has no content and names no tag. An empty list that names its tag creates or empties that. */
+    boolean isEmptyPart(Source source) {
+        return !derivesTag(source, format != null ? format : ImportFormat.CSV) && source.isEmpty();
     }
 
     /** Text is sent as CSV, which covers ID lists; only the user may state that an ambiguous line is a list of IDs. */
@@ -80,11 +88,8 @@ public record ImportSettings(
         }
     }
 
-    /** Returns whether a source is CSV, Parquet or a list of IDs, and can be read again. */
+    /** Returns whether a repeatable source is CSV, Parquet or a list of IDs. */
     boolean isTable(Source source) {
-        if (!source.isRepeatable()) {
-            return false;
-        }
         try (BufferedInputStream content = source.openContent(columns, _ -> {})) {
             ImportFormat sourceFormat = chooseParameters(source, content).format();
             return sourceFormat == ImportFormat.CSV || sourceFormat == ImportFormat.IDS;

@@ -3,6 +3,7 @@ package io.orthant.cli.importing;
 import io.orthant.server.ingest.TableImportReader;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The conventions of the directories that Spark, Hive and Hadoop jobs write. */
 final class JobOutput {
@@ -10,30 +11,46 @@ final class JobOutput {
     private static final Pattern METADATA_PATH = Pattern.compile(
             "(?s)(.*/)?(_SUCCESS|_(common_)?metadata|_(started|committed)_[^/]+|_spark_metadata/.*|[^/]*_\\$folder\\$)");
 
-    private static final Pattern PART_PATH = Pattern.compile("(?s)(.*/)?part-[^/]*");
+    /** The names that Spark, Hive, Trino, Redshift, Snowflake and BigQuery give to parts. */
+    private static final Pattern PART_NAME = Pattern.compile(
+            "(?s)part-.*|[0-9]{6,}_[0-9].*|.*[0-9]{4}_part_[0-9].*|data_[0-9]+_[0-9].*|.*[0-9]{12}(\\..*)?");
+
+    private static final Pattern TABLE_LOG_PATH =
+            Pattern.compile("(?s)(.*/)?(_delta_log/.*|\\.hoodie/.*|metadata/[^/]*\\.metadata\\.json)");
     private static final Pattern UNCOMMITTED_PATH = Pattern.compile("(?s)(.*/)?_temporary/.*");
     private static final Pattern PARTITION_DIRECTORY = Pattern.compile("([^/=]+)=([^/]*)/");
 
     private JobOutput() {}
 
-    /**
-     * Returns false for a job's metadata, and for the part file of an empty partition, which has no header.
-     *
-     * @throws IllegalArgumentException if importing the file would give a wrong result
-     */
-    static boolean isDataFile(String relativePath, long byteCount, String location) {
-        if (UNCOMMITTED_PATH.matcher(relativePath).matches()) {
+    static boolean isMetadata(String path) {
+        return METADATA_PATH.matcher(path).matches();
+    }
+
+    /** The part file of an empty partition has no header. */
+    static boolean isPartName(String fileName) {
+        return PART_NAME.matcher(fileName).matches();
+    }
+
+    /** @throws IllegalArgumentException if {@code path} shows that the files around it are not the rows of the table */
+    static void checkCommitted(String path, String location) {
+        if (UNCOMMITTED_PATH.matcher(path).matches()) {
             throw new IllegalArgumentException(location
                     + " is in a _temporary directory, so the job that writes it has failed or is still running");
         }
-        for (Matcher partition = PARTITION_DIRECTORY.matcher(relativePath); partition.find(); ) {
+        if (TABLE_LOG_PATH.matcher(path).matches()) {
+            throw new IllegalArgumentException(location
+                    + " belongs to a Delta, Hudi or Iceberg table, whose files also hold deleted and superseded rows;"
+                    + " export the table to plain Parquet or CSV files");
+        }
+    }
+
+    /** Returns the directory in {@code path} whose name suggests that its rows are removals, or null. */
+    static @Nullable String findRemovalPartition(String path) {
+        for (Matcher partition = PARTITION_DIRECTORY.matcher(path); partition.find(); ) {
             if (TableImportReader.indicatesRemoval(partition.group(1), partition.group(2))) {
-                throw new IllegalArgumentException(
-                        location + " is in the partition " + partition.group()
-                                + ", which suggests removals, but a directory name is not read as a column; write the files with an op column instead");
+                return partition.group();
             }
         }
-        return !METADATA_PATH.matcher(relativePath).matches()
-                && !(byteCount == 0 && PART_PATH.matcher(relativePath).matches());
+        return null;
     }
 }

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqInterval;
 import dev.hardwood.schema.SchemaNode;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Period;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formattedValues the CSV fields of the first distinct values of a {@link Kind#REPEATED_TEXT} column
  */
-record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[]> formattedValues) {
+record ParquetColumn(
+        int index, Kind kind, boolean isUnsigned, boolean isIdColumn, Map<String, byte[]> formattedValues) {
     private static final int MAX_FORMATTED_VALUE_COUNT = 1 << 16;
     private static final int MAX_FORMATTED_VALUE_LENGTH = 256;
 
@@ -25,6 +30,7 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[
         INT64,
         TEXT,
         REPEATED_TEXT,
+        FLOAT16,
         OTHER
     }
 
@@ -39,9 +45,15 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[
             kind = Kind.INT64;
         } else if (isText && field.type() == PhysicalType.BYTE_ARRAY) {
             kind = isIdColumn || type == null ? Kind.TEXT : Kind.REPEATED_TEXT;
+        } else if (type instanceof LogicalType.Float16Type) {
+            kind = Kind.FLOAT16;
         }
         return new ParquetColumn(
-                index, kind, type instanceof LogicalType.IntType integer && !integer.isSigned(), new HashMap<>());
+                index,
+                kind,
+                type instanceof LogicalType.IntType integer && !integer.isSigned(),
+                isIdColumn,
+                new HashMap<>());
     }
 
     void appendValue(RowReader row, CsvBuffer csv) {
@@ -55,7 +67,8 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[
             case INT64 -> csv.appendInteger(row.getLong(index), isUnsigned);
             case TEXT -> csv.appendText(row.getBinary(index));
             case REPEATED_TEXT -> appendRepeatedText(row, csv);
-            case OTHER -> csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
+            case FLOAT16, OTHER ->
+                csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
         }
     }
 
@@ -77,11 +90,14 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[
         }
     }
 
-    private static String formatValue(@Nullable Object value) {
+    private String formatValue(@Nullable Object value) {
         return switch (value) {
             case null -> "";
             case Double number -> formatFloatingPoint(number, 0x1p53);
-            case Float number -> formatFloatingPoint(number, 0x1p24);
+            case Float number -> formatFloatingPoint(number, kind == Kind.FLOAT16 ? 0x1p11 : 0x1p24);
+            case PqInterval interval ->
+                Period.of(0, Math.toIntExact(interval.months()), Math.toIntExact(interval.days()))
+                        + Duration.ofMillis(interval.milliseconds()).toString().substring(1);
             // In CSV too, 25.0 is 25, and 25.00 stays.
             case BigDecimal number -> (number.scale() == 1 ? number.stripTrailingZeros() : number).toPlainString();
             case byte[] bytes -> new String(bytes, UTF_8);
@@ -90,18 +106,25 @@ record ParquetColumn(int index, Kind kind, boolean isUnsigned, Map<String, byte[
     }
 
     /**
-     * pandas stores integers with missing values as floating-point numbers. From {@code exactLimit} on they may be rounded, and
-     * keep the scientific notation that is refused for an ID.
+     * pandas stores integers with missing values as floating-point numbers. From {@code exactLimit} on they may be rounded, so
+     * such an ID gets the scientific notation that a node refuses.
      */
-    private static String formatFloatingPoint(Number number, double exactLimit) {
+    private String formatFloatingPoint(Number number, double exactLimit) {
         double value = number.doubleValue();
-        if (Math.abs(value) >= exactLimit) {
-            return number.toString().replace("E", "E+");
-        }
         if (Double.isNaN(value)) {
             return "";
         }
-        return value == Math.rint(value)
+        if (isIdColumn && (Double.isInfinite(value) || (Math.abs(value) < exactLimit && value != Math.rint(value)))) {
+            throw new IllegalArgumentException("the floating-point user ID " + number
+                    + " is not an integer, so it may have been rounded; write the IDs as integers or as text");
+        }
+        if (isIdColumn && Math.abs(value) >= exactLimit) {
+            return String.format(Locale.ROOT, "%.16E", value);
+        }
+        if (Math.abs(value) >= 0x1p63) {
+            return number.toString().replace("E", "E+");
+        }
+        return value == Math.rint(value) && Math.abs(value) < exactLimit
                 ? Long.toString((long) value)
                 : new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
     }

@@ -1,10 +1,15 @@
 package io.orthant.cli.importing;
 
+import io.orthant.client.api.ImportFormat;
+import io.orthant.server.ingest.InvalidImportException;
 import io.orthant.server.ingest.TableParts;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -17,6 +22,8 @@ final class PartsInputStream extends GeneratedInputStream {
     private final Iterator<Source> sources;
     private final ImportSettings settings;
     private final LongConsumer progress;
+    private final Map<String, Integer> useCounts = new HashMap<>(Map.of(TableParts.END_MARKER, 1));
+    private String location = "";
     private InputStream part = InputStream.nullInputStream();
 
     PartsInputStream(List<Source> sources, ImportSettings settings, LongConsumer progress) {
@@ -28,6 +35,14 @@ final class PartsInputStream extends GeneratedInputStream {
 
     @Override
     boolean writeNext() throws IOException {
+        try {
+            return writePiece();
+        } catch (IOException e) {
+            throw new IOException(location + ": " + Source.describeReadError(e), e);
+        }
+    }
+
+    private boolean writePiece() throws IOException {
         int byteCount = part.read(buffer);
         if (byteCount >= 0) {
             archive.write(buffer, 0, byteCount);
@@ -40,8 +55,18 @@ final class PartsInputStream extends GeneratedInputStream {
             return false;
         }
         Source source = sources.next();
-        part = source.openContent(settings.columns(), progress);
-        archive.putNextEntry(new ZipEntry(source.location()));
+        location = source.location();
+        BufferedInputStream content = source.openContent(settings.columns(), progress);
+        part = content;
+        ImportFormat format = settings.chooseParameters(source, content).format();
+        if (format != ImportFormat.CSV && format != ImportFormat.IDS) {
+            throw new InvalidImportException("it has the format " + format.getWireName()
+                    + ", but only tables and lists of IDs can form one input");
+        }
+        // An argument may be repeated, and the names of entries must differ.
+        int useCount = useCounts.merge(location, 1, Integer::sum);
+        String name = location + (useCount > 1 ? " (" + useCount + ")" : "");
+        archive.putNextEntry(TableParts.createEntry(name, format == ImportFormat.IDS));
         return true;
     }
 

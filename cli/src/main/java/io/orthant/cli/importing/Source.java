@@ -3,12 +3,15 @@ package io.orthant.cli.importing;
 import com.github.luben.zstd.ZstdInputStream;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.ImportBody;
+import io.orthant.server.ingest.Importer;
 import io.orthant.server.ingest.InvalidImportException;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -40,6 +43,8 @@ public record Source(
 
     /** PAR1 and the first byte of a Thrift structure, a control character that no list of IDs has there. */
     private static final String PARQUET_PREFIX = "5041523115";
+
+    private static final int MAX_VERIFIED_PIPE_BYTES = Math.toIntExact(Importer.VALIDATED_BODY_BYTES);
 
     /** Opens the stored bytes. */
     public interface Opener {
@@ -79,22 +84,77 @@ public record Source(
         return new Source(rowsLocation, fileName, byteCount, isZipEntry, isRepeatable, file, rows, opener);
     }
 
+    /** Returns whether a repeatable source has no bytes after decompression. */
+    boolean isEmpty() {
+        try (InputStream stored = new BufferedInputStream(opener.open());
+                InputStream content = decompress(stored)) {
+            return content.read() < 0;
+        } catch (IOException e) {
+            throw createReadError(location, e);
+        }
+    }
+
+    /**
+     * Reads a compressed source to its end, where its checksum is. The node sees only the decompressed bytes, and would import
+     * those of a damaged source before the damage shows. Returns a source with the same content.
+     */
+    Source verifyChecksums() throws IOException {
+        if (!isRepeatable) {
+            return verifyPipe();
+        }
+        try (InputStream stored = new BufferedInputStream(opener.open())) {
+            if (isZipEntry || isCompressed(stored)) {
+                readToEnd(stored);
+            }
+        }
+        return this;
+    }
+
+    /** Verifies as much of a pipe as a node would of a compressed body. */
+    private Source verifyPipe() throws IOException {
+        InputStream stored = new BufferedInputStream(countBytes(opener.open(), _ -> {}));
+        try {
+            if (isCompressed(stored)) {
+                byte[] start = stored.readNBytes(MAX_VERIFIED_PIPE_BYTES + 1);
+                if (start.length <= MAX_VERIFIED_PIPE_BYTES) {
+                    readToEnd(new ByteArrayInputStream(start));
+                }
+                return withStream(new SequenceInputStream(new ByteArrayInputStream(start), stored));
+            }
+        } catch (IOException e) {
+            stored.close();
+            throw e;
+        }
+        return withStream(stored);
+    }
+
+    private Source withStream(InputStream stored) {
+        return new Source(location, fileName, byteCount, false, false, null, null, () -> stored);
+    }
+
+    private static void readToEnd(InputStream stored) throws IOException {
+        try (InputStream content = decompress(stored)) {
+            content.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private static boolean isCompressed(InputStream stored) throws IOException {
+        return isZstd(stored) || ImportBody.isGzip(stored);
+    }
+
+    private static boolean isZstd(InputStream stored) throws IOException {
+        return ZSTD_PREFIXES.stream().anyMatch(peekHex(stored)::startsWith);
+    }
+
+    private static InputStream decompress(InputStream stored) throws IOException {
+        return isZstd(stored)
+                ? new BufferedInputStream(new ZstdInputStream(stored))
+                : new ImportBody(stored).openContent();
+    }
+
     /** Opens the content, decompressed and with Parquet converted to CSV, and reports the stored bytes as they are read. */
     BufferedInputStream openContent(TableColumns columns, LongConsumer progress) throws IOException {
-        InputStream stored = new FilterInputStream(opener.open()) {
-            @Override
-            public int read(byte[] buffer, int offset, int length) throws IOException {
-                int readCount = in.read(buffer, offset, length);
-                progress.accept(Math.max(0, readCount));
-                return readCount;
-            }
-
-            @Override
-            public int available() {
-                // A channel's stream throws here for a pipe.
-                return 0;
-            }
-        };
+        InputStream stored = countBytes(opener.open(), progress);
         try {
             return new BufferedInputStream(decodeContent(new BufferedInputStream(stored), columns, progress)) {
                 @Override
@@ -109,14 +169,29 @@ public record Source(
         }
     }
 
+    static InputStream countBytes(InputStream input, LongConsumer progress) {
+        return new FilterInputStream(input) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                int readCount = in.read(buffer, offset, length);
+                progress.accept(Math.max(0, readCount));
+                return readCount;
+            }
+
+            @Override
+            public int available() {
+                // A channel's stream throws here for a pipe.
+                return 0;
+            }
+        };
+    }
+
     private InputStream decodeContent(InputStream stored, TableColumns columns, LongConsumer progress)
             throws IOException {
         if (file != null && peekHex(stored).equals(PARQUET_PREFIX)) {
             return new ParquetInputStream(file, slice, columns, progress);
         }
-        InputStream content = ZSTD_PREFIXES.stream().anyMatch(peekHex(stored)::startsWith)
-                ? new BufferedInputStream(new ZstdInputStream(stored))
-                : new ImportBody(stored).openContent();
+        InputStream content = decompress(stored);
         if (!peekHex(content).equals(PARQUET_PREFIX)) {
             return content;
         }
@@ -138,12 +213,16 @@ public record Source(
         return HexFormat.of().formatHex(prefix);
     }
 
-    /** Returns the error for input that cannot be read. The message of a subclass of {@link IOException} may be only a path. */
+    /** Returns the error for input that cannot be read. */
     static IllegalArgumentException createReadError(String location, IOException cause) {
-        String reason = cause.getClass() == IOException.class || cause instanceof InvalidImportException
-                ? cause.getMessage()
+        return new IllegalArgumentException("cannot read " + location + ": " + describeReadError(cause), cause);
+    }
+
+    /** The message of a subclass of {@link IOException} may be only a path. */
+    static String describeReadError(IOException cause) {
+        return cause.getClass() == IOException.class || cause instanceof InvalidImportException
+                ? String.valueOf(cause.getMessage())
                 : cause.toString();
-        return new IllegalArgumentException("cannot read " + location + ": " + reason, cause);
     }
 
     /** Returns the file name without a compression suffix and a known extension. Other dots belong to the tag. */

@@ -1,5 +1,6 @@
 package io.orthant.cli.importing;
 
+import io.orthant.bitmap.ids.RoaringLayout;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,7 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /** Expands files, directories, zip archives and {@code -} into sources, and keeps the archives open. */
 final class SourceList implements Closeable {
@@ -26,16 +28,33 @@ final class SourceList implements Closeable {
     private final List<Source> sources = new ArrayList<>();
     private final List<ZipFile> archives = new ArrayList<>();
     private final Consumer<String> warnings;
+    private final ImportSettings settings;
+    private @Nullable Source firstEmptyPart;
 
-    SourceList(Consumer<String> warnings) {
+    SourceList(ImportSettings settings, Consumer<String> warnings) {
+        this.settings = settings;
         this.warnings = warnings;
     }
 
+    /** An input that has only empty parts is one empty table. */
     List<Source> getSources() {
-        return sources;
+        return sources.isEmpty() && firstEmptyPart != null ? List.of(firstEmptyPart) : sources;
     }
 
-    void add(Path path) throws IOException {
+    /** Adds the arguments of a command. Several may be the entries of a directory, which a shell pattern expands to. */
+    void addPaths(List<Path> paths) throws IOException {
+        for (Path path : paths) {
+            if (paths.size() == 1 || !Files.exists(path) || !isMetadata(path)) {
+                add(path);
+            }
+        }
+    }
+
+    private static boolean isMetadata(Path path) {
+        return JobOutput.isMetadata(path.getFileName() + (Files.isDirectory(path) ? "/" : ""));
+    }
+
+    private void add(Path path) throws IOException {
         if (path.toString().equals("-")) {
             sources.add(new Source("standard input", "", 0, false, false, null, null, () -> System.in));
         } else if (Files.isDirectory(path)) {
@@ -43,8 +62,7 @@ final class SourceList implements Closeable {
                 for (Path file : files.filter(entry -> !Files.isDirectory(entry))
                         .sorted()
                         .toList()) {
-                    if (isDataFile(
-                            path.relativize(file).toString(), file.toFile().length(), file.toString())) {
+                    if (isDataFile(path.relativize(file).toString(), file.toString())) {
                         add(file);
                     }
                 }
@@ -56,16 +74,34 @@ final class SourceList implements Closeable {
         } else if (isZip(path)) {
             addArchive(path);
         } else {
-            sources.add(new Source(
-                    path.toString(),
-                    String.valueOf(path.getFileName()),
-                    Files.size(path),
-                    false,
-                    true,
-                    path,
-                    null,
-                    () -> Files.newInputStream(path)));
+            addFile(
+                    path.toAbsolutePath().normalize().toString(),
+                    new Source(
+                            path.toString(),
+                            String.valueOf(path.getFileName()),
+                            Files.size(path),
+                            false,
+                            true,
+                            path,
+                            null,
+                            () -> Files.newInputStream(path)));
         }
+    }
+
+    /** Checks {@code absolutePath}, because the argument may name a partition or a file in it, instead of the table. */
+    private void addFile(String absolutePath, Source source) {
+        JobOutput.checkCommitted(absolutePath, source.location());
+        if (JobOutput.isPartName(source.fileName()) && settings.isEmptyPart(source)) {
+            firstEmptyPart = firstEmptyPart == null ? source : firstEmptyPart;
+            return;
+        }
+        String partition = JobOutput.findRemovalPartition(absolutePath);
+        if (partition != null && settings.isAddOnly(source)) {
+            throw new IllegalArgumentException(source.location() + " is in the partition " + partition
+                    + ", which suggests removals, but a directory name is not read as a column; write the files with an"
+                    + " op column instead or, to add their users, move them to another directory");
+        }
+        sources.add(source);
     }
 
     @Override
@@ -86,12 +122,23 @@ final class SourceList implements Closeable {
         if (archive.getEntry("[Content_Types].xml") != null || archive.getEntry("content.xml") != null) {
             throw new IllegalArgumentException(path + " is an office document; save it as CSV in UTF-8");
         }
-        for (ZipEntry entry : Collections.list(archive.entries())) {
+        // In the order of a directory's files. The archive's own is that of the file system that it was made on.
+        for (ZipEntry entry :
+                archive.stream().sorted(Comparator.comparing(ZipEntry::getName)).toList()) {
             String location = path + ":" + entry.getName();
-            if (!entry.isDirectory() && isDataFile(entry.getName(), entry.getSize(), location)) {
+            if (!entry.isDirectory() && isDataFile(entry.getName(), location)) {
                 String fileName = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
-                sources.add(new Source(
-                        location, fileName, entry.getSize(), true, true, null, null, () -> openEntry(archive, entry)));
+                addFile(
+                        path.toAbsolutePath().normalize() + "/" + entry.getName(),
+                        new Source(
+                                location,
+                                fileName,
+                                entry.getSize(),
+                                true,
+                                true,
+                                null,
+                                null,
+                                () -> openEntry(archive, entry)));
             }
         }
     }
@@ -110,18 +157,22 @@ final class SourceList implements Closeable {
         };
     }
 
-    private boolean isDataFile(String relativePath, long byteCount, String location) {
+    private boolean isDataFile(String relativePath, String location) {
+        JobOutput.checkCommitted(relativePath, location);
         boolean isHidden = relativePath.matches("(?s)(.*/)?\\.[^./].*");
         // Hadoop writes a hidden checksum file beside each part file.
         if (isHidden && !relativePath.endsWith(".crc")) {
             warnings.accept("skipping hidden file " + location);
         }
-        return !isHidden && JobOutput.isDataFile(relativePath, byteCount, location);
+        return !isHidden && !JobOutput.isMetadata(relativePath);
     }
 
     private static boolean isZip(Path path) throws IOException {
         try (InputStream input = Files.newInputStream(path)) {
-            return Arrays.equals(input.readNBytes(ZIP_MAGIC.length), ZIP_MAGIC);
+            byte[] header = input.readNBytes(RoaringLayout.HEADER_BYTES);
+            // The bucket count of a bitmap can equal the magic number.
+            return Arrays.equals(Arrays.copyOf(header, ZIP_MAGIC.length), ZIP_MAGIC)
+                    && RoaringLayout.detectLayout(header) == null;
         }
     }
 }

@@ -102,7 +102,8 @@ final class BatchSender {
     List<FailedRange> getFailedRanges(List<FailedRange> batchFailures) {
         return isWholeInOneBatch && !batchFailures.isEmpty()
                 ? batchFailures
-                : List.of(new FailedRange(0, null, FailedRange.Outcome.UNKNOWN));
+                : List.of(new FailedRange(
+                        0, null, isAtomic() ? FailedRange.Outcome.REJECTED : FailedRange.Outcome.UNKNOWN));
     }
 
     /** Returns whether the batches take effect together at the end, so that an error already describes the whole import. */

@@ -23,13 +23,14 @@ final class BatchSpool implements Closeable {
     private static final UpdateBatch PLACEHOLDER = new UpdateBatch.Builder().build();
 
     /** @param fileBytes the size of the batch's updates in the file; 0 if they are on the heap */
-    private record Entry(ImportBatch batch, int fileBytes, int checksum) {}
+    private record Entry(ImportBatch batch, long fileOffset, int fileBytes, int checksum) {}
 
     private final Disk disk;
     private final String fileName;
     private final Deque<Entry> entries = new ArrayDeque<>();
     private @Nullable OutputFile file;
     private long byteCount;
+    private long fileByteCount;
 
     BatchSpool(Disk disk, long importId) {
         this.disk = disk;
@@ -44,7 +45,7 @@ final class BatchSpool implements Closeable {
         byte[] bytes = batch.updates().getBytes();
         byteCount += bytes.length;
         if (byteCount <= MAX_HEAP_BYTES) {
-            entries.add(new Entry(batch, 0, 0));
+            entries.add(new Entry(batch, 0, 0, 0));
             return;
         }
         if (file == null) {
@@ -52,15 +53,20 @@ final class BatchSpool implements Closeable {
         }
         file.write(ByteBuffer.wrap(bytes));
         entries.add(new Entry(
-                batch.withUpdates(PLACEHOLDER), bytes.length, Checksums.computeCrc32c(ByteBuffer.wrap(bytes))));
+                batch.withUpdates(PLACEHOLDER),
+                fileByteCount,
+                bytes.length,
+                Checksums.computeCrc32c(ByteBuffer.wrap(bytes))));
+        fileByteCount += bytes.length;
     }
 
-    /** Passes all batches to {@code sink} in order, which leaves the spool empty. */
-    void drainBatches(ImportBatch.Sink sink) throws IOException {
+    /** Passes all batches to {@code sink} in order, or from the last one if {@code isReversed}, which leaves the spool empty. */
+    void drainBatches(ImportBatch.Sink sink, boolean isReversed) throws IOException {
         try (InputFile input = file == null ? null : disk.openFile(fileName)) {
             close();
-            long offset = 0;
-            for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
+            while (!entries.isEmpty()) {
+                Entry entry = isReversed ? entries.removeLast() : entries.removeFirst();
+                long offset = entry.fileOffset();
                 ImportBatch batch = entry.batch();
                 if (entry.fileBytes() > 0) {
                     byte[] bytes = new byte[entry.fileBytes()];
@@ -70,12 +76,12 @@ final class BatchSpool implements Closeable {
                                 "the temporary file " + fileName + " is damaged in the batch at offset " + offset);
                     }
                     batch = batch.withUpdates(UpdateBatch.wrap(bytes));
-                    offset += bytes.length;
                 }
                 sink.acceptBatch(batch);
             }
         }
         byteCount = 0;
+        fileByteCount = 0;
     }
 
     @Override

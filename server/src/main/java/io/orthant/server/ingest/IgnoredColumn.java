@@ -12,6 +12,8 @@ enum IgnoredColumn {
     REMOVAL_FLAG,
     /** Named like {@code is_current}, in a table that also keeps the rows that no longer hold. */
     CURRENT_FLAG,
+    /** Named like {@code delete_sign} or {@code deletion_status}, which may also hold values other than booleans. */
+    REMOVAL_STATUS,
     OTHER;
 
     private static final List<String> REMOVAL_WORDS = List.of(
@@ -40,20 +42,37 @@ enum IgnoredColumn {
             "unset",
             "exclude",
             "subtract",
-            "update_preimage");
+            "update_preimage",
+            "update_before",
+            "-d",
+            "-u");
 
     private static final List<String> FALSE_VALUES = List.of("false", "f", "no", "n", "0", "0.0");
+    private static final List<String> TRUE_VALUES = List.of("true", "t", "yes", "y", "1", "1.0", "-1", "x");
+
+    /** In a list of users to delete, these mark a row that asks for something else. */
+    private static final List<String> RETENTION_WORDS =
+            List.of("keep", "retain", "access", "rectification", "portability");
+
+    private static final List<String> ADDITION_CODES = List.of(
+            "add", "added", "insert", "create", "update", "upsert", "restore", "none", "skip", "a", "c", "i", "u", "+",
+            "+i", "+u", "+1", "1");
+
     private static final List<String> NULL_VALUES =
             List.of("-", "null", "\\N", "\\\\N", "none", "nan", "nat", "na", "n/a", "<na>");
 
     // Replication tools put their own name first, as in _fivetran_deleted and _ab_cdc_deleted_at, so these match the
     // last words.
     private static final Pattern OPERATION_NAME = Pattern.compile(
-            "(cdc|row|tag|metadata)?(op|oper|operation|action|change|command|cmd|delta|diff|sign)(type|code|kind|name)?");
+            "(cdc|row|tag|metadata)?(op|oper|operation|action|change|command|cmd|delta|diff|sign)(type|code|kind|name)?|rowkind");
     private static final Pattern REMOVAL_FLAG_NAME = Pattern.compile(
             "(is|to|was|soft|cdc|tag)?(" + String.join("|", REMOVAL_WORDS)
                     + "|tombstone)(flag|flg|ind|yn|at|on|date|dt|time|timestamp|ts|utc|ms){0,3}|del(flag|flg)|dbtvalidto");
-    private static final Pattern CURRENT_FLAG_NAME = Pattern.compile("fivetranactive|iscurrent|currentflag");
+    private static final Pattern CURRENT_FLAG_NAME =
+            Pattern.compile("fivetranactive|iscurrent|currentflag|(not|dont|never)deleted?");
+    private static final Pattern REMOVAL_STATUS_NAME = Pattern.compile("(is|to|was)?(" + String.join("|", REMOVAL_WORDS)
+            + "|del|erased?|purged?|forget|forgotten)(sign|mark|marker|indicator|bit|bool|flag|status|state|request"
+            + "|requested|approved|confirmed|user|account|row|record|insource){0,2}");
 
     private static final Pattern WORD_BOUNDARY = Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})");
 
@@ -61,19 +80,35 @@ enum IgnoredColumn {
     private static final int MAX_WORD_COUNT = 4;
 
     static IgnoredColumn classifyName(String name) {
+        IgnoredColumn kind = OTHER;
         String suffix = "";
         List<String> words = WORD_BOUNDARY.splitAsStream(name).toList().reversed();
         for (String word : words.subList(0, Math.min(words.size(), MAX_WORD_COUNT))) {
             suffix = word.toLowerCase(Locale.ROOT) + suffix;
+            // The longest match decides: delete_sign is no sign, and not_deleted is the opposite of deleted.
             if (OPERATION_NAME.matcher(suffix).matches()) {
-                return OPERATION;
+                kind = OPERATION;
             } else if (REMOVAL_FLAG_NAME.matcher(suffix).matches()) {
-                return REMOVAL_FLAG;
+                kind = REMOVAL_FLAG;
             } else if (CURRENT_FLAG_NAME.matcher(suffix).matches()) {
-                return CURRENT_FLAG;
+                kind = CURRENT_FLAG;
+            } else if (REMOVAL_STATUS_NAME.matcher(suffix).matches()) {
+                kind = REMOVAL_STATUS;
             }
         }
-        return OTHER;
+        return kind;
+    }
+
+    /** Returns whether each row that the column does not mark as a removal is marked as none, even by an empty value. */
+    boolean isFlag() {
+        return this == REMOVAL_FLAG || this == CURRENT_FLAG;
+    }
+
+    /** Returns whether a nonempty field without padding says that its user is not to be deleted. */
+    boolean indicatesRetention(char[] buffer, int start, int end) {
+        return matchesAny(RETENTION_WORDS, buffer, start, end)
+                || (this == OPERATION && matchesAny(ADDITION_CODES, buffer, start, end))
+                || (this == REMOVAL_STATUS && matchesAny(FALSE_VALUES, buffer, start, end));
     }
 
     /** Tests a nonempty field without padding. */
@@ -85,15 +120,17 @@ enum IgnoredColumn {
                 !matchesAny(FALSE_VALUES, buffer, start, end) && !matchesAny(NULL_VALUES, buffer, start, end);
             case CURRENT_FLAG ->
                 matchesAny(FALSE_VALUES, buffer, start, end) || OTHER.indicatesRemoval(buffer, start, end);
+            case REMOVAL_STATUS ->
+                matchesAny(TRUE_VALUES, buffer, start, end) || OTHER.indicatesRemoval(buffer, start, end);
             case OTHER -> matchesAny(REMOVAL_WORDS, buffer, start, end);
         };
     }
 
-    private static boolean matchesAny(List<String> words, char[] buffer, int start, int end) {
+    static boolean matchesAny(List<String> words, char[] buffer, int start, int end) {
         // The first two conditions spare most fields a string.
         for (String word : words) {
             if (word.length() == end - start
-                    && word.charAt(0) == Character.toLowerCase(buffer[start])
+                    && Character.toLowerCase(word.charAt(0)) == Character.toLowerCase(buffer[start])
                     && word.equalsIgnoreCase(new String(buffer, start, end - start))) {
                 return true;
             }

@@ -1,9 +1,7 @@
 package io.orthant.server.ingest;
 
-import io.orthant.bitmap.segment.InputFile;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.FairQuota;
@@ -12,15 +10,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the imports that run at once. Those whose body is still arriving get at most half of the permits, and further
@@ -36,7 +31,7 @@ final class ImportAdmission {
     /** Running imports get a quarter of the heap, and so do the buffers of uploads. */
     private static final int HEAP_DIVISOR = 4;
 
-    private static final int BLOCK_BYTES = 64 << 10;
+    private static final int BLOCK_BYTES = BodyFile.BLOCK_BYTES;
 
     /** The client sees no progress while the file is imported, which must take less than its timeout. */
     private static final long MAX_FILE_BYTES = 1 << 30;
@@ -66,7 +61,7 @@ final class ImportAdmission {
             throw createRefusal();
         }
         uploads.addAmount(clientId, 1);
-        return new Upload(BatchSpool.FILE_PREFIX + "body-" + uploadId, clientId);
+        return new Upload(new BodyFile(disk, uploadId, MAX_FILE_BYTES, MIN_FREE_DISK_BYTES), clientId);
     }
 
     private synchronized void releaseUpload(long clientId) {
@@ -81,15 +76,13 @@ final class ImportAdmission {
 
     /** The permits and the temporary file of one import. */
     final class Upload implements Closeable {
-        private final String fileName;
+        private final BodyFile file;
         private final long clientId;
         private final List<Semaphore> heldPermits = new ArrayList<>();
-        private final List<Integer> blockChecksums = new ArrayList<>();
-        private Disk.@Nullable OutputFile file;
 
-        private Upload(String fileName, long clientId) {
+        private Upload(BodyFile file, long clientId) {
             this.clientId = clientId;
-            this.fileName = fileName;
+            this.file = file;
         }
 
         /**
@@ -101,7 +94,7 @@ final class ImportAdmission {
 
             byte[] block = body.readNBytes(BLOCK_BYTES);
             while (block.length == BLOCK_BYTES && !tryAcquirePermit(streamPermits, Duration.ZERO)) {
-                if (!tryWriteBlock(block)) {
+                if (!file.tryWriteBlock(block)) {
                     acquirePermit(streamPermits, timeout);
                     break;
                 }
@@ -109,52 +102,7 @@ final class ImportAdmission {
             }
             acquirePermit(runPermits, timeout);
             return new SequenceInputStream(
-                    Collections.enumeration(List.of(openFile(), new ByteArrayInputStream(block), body)));
-        }
-
-        private boolean tryWriteBlock(byte[] block) {
-            try {
-                if (blockChecksums.size() >= MAX_FILE_BYTES / BLOCK_BYTES
-                        || disk.getFreeBytes() < MIN_FREE_DISK_BYTES) {
-                    return false;
-                }
-                if (file == null) {
-                    file = disk.createFile(fileName);
-                }
-                file.write(ByteBuffer.wrap(block));
-                blockChecksums.add(Checksums.computeCrc32c(ByteBuffer.wrap(block)));
-                return true;
-            } catch (IOException e) {
-                throw ImportStage.createDiskError(e);
-            }
-        }
-
-        /** Reads each block only when the stream reaches it. */
-        private InputStream openFile() {
-            return new SequenceInputStream(Collections.enumeration(new AbstractList<InputStream>() {
-                @Override
-                public int size() {
-                    return blockChecksums.size();
-                }
-
-                @Override
-                public InputStream get(int blockIndex) {
-                    return new ByteArrayInputStream(readBlock(blockIndex));
-                }
-            }));
-        }
-
-        private byte[] readBlock(int blockIndex) {
-            try (InputFile input = disk.openFile(fileName)) {
-                byte[] block = new byte[BLOCK_BYTES];
-                input.readBytes((long) blockIndex * BLOCK_BYTES, block, BLOCK_BYTES);
-                if (Checksums.computeCrc32c(ByteBuffer.wrap(block)) != blockChecksums.get(blockIndex)) {
-                    throw new IOException("the temporary file " + fileName + " is damaged in block " + blockIndex);
-                }
-                return block;
-            } catch (IOException e) {
-                throw ImportStage.createDiskError(e);
-            }
+                    Collections.enumeration(List.of(file.openFile(), new ByteArrayInputStream(block), body)));
         }
 
         private void acquirePermit(Semaphore permits, Duration timeout) {
@@ -176,10 +124,7 @@ final class ImportAdmission {
         public void close() throws IOException {
             heldPermits.forEach(Semaphore::release);
             releaseUpload(clientId);
-            if (file != null) {
-                file.close();
-                disk.deleteFile(fileName);
-            }
+            file.close();
         }
     }
 }

@@ -1,9 +1,13 @@
 package io.orthant.server.ingest;
 
+import io.orthant.bitmap.ids.RoaringLayout;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
@@ -12,7 +16,7 @@ import java.util.zip.ZipException;
 public final class ImportBody extends FilterInputStream {
     private static final int BUFFER_BYTES = 64 << 10;
 
-    /** The gzip magic and the deflate method. As a 64-bit Roaring header they would announce over 550,000 buckets. */
+    /** The gzip magic and the deflate method. A 64-bit Roaring bitmap of 559,903 buckets starts with the same bytes. */
     private static final byte[] GZIP_PREFIX = {0x1f, (byte) 0x8b, 8};
 
     private long byteCount;
@@ -31,10 +35,34 @@ public final class ImportBody extends FilterInputStream {
     /** Returns the buffered, uncompressed content. */
     public InputStream openContent() throws IOException {
         InputStream buffered = new BufferedInputStream(this, BUFFER_BYTES);
-        buffered.mark(GZIP_PREFIX.length);
-        boolean isGzip = Arrays.equals(buffered.readNBytes(GZIP_PREFIX.length), GZIP_PREFIX);
-        buffered.reset();
-        return isGzip ? new BufferedInputStream(new CompleteGzipStream(buffered), BUFFER_BYTES) : buffered;
+        return isGzip(buffered) ? new BufferedInputStream(new CompleteGzipStream(buffered), BUFFER_BYTES) : buffered;
+    }
+
+    /** Peeks at {@code input}, which must support marks. */
+    public static boolean isGzip(InputStream input) throws IOException {
+        if (!Arrays.equals(peekBytes(input, GZIP_PREFIX.length), GZIP_PREFIX)) {
+            return false;
+        }
+        if (RoaringLayout.detectLayout(peekBytes(input, RoaringLayout.HEADER_BYTES)) == null) {
+            return true;
+        }
+        // The header is valid in both formats, and compressed data can equal a Roaring cookie by chance.
+        byte[] start = peekBytes(input, BUFFER_BYTES);
+        try (InputStream content = new GZIPInputStream(new ByteArrayInputStream(start))) {
+            content.transferTo(OutputStream.nullOutputStream());
+            return true;
+        } catch (EOFException _) {
+            return true;
+        } catch (ZipException _) {
+            return false;
+        }
+    }
+
+    private static byte[] peekBytes(InputStream input, int length) throws IOException {
+        input.mark(length);
+        byte[] bytes = input.readNBytes(length);
+        input.reset();
+        return bytes;
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Holds batches back, for two reasons: an invalid import of up to 64 MiB must change nothing, and placement must learn
- * where dense data goes while the ranges there are still empty.
+ * where dense data goes while the ranges there are still empty. A replace that has removals is held back to its end.
  */
 final class ImportStage implements ImportBatch.Sink, Closeable {
     /** Measured on the body as sent, so before decompression. */
@@ -23,7 +23,9 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     private static final long MAX_STAGED_BYTES = 1 << 30;
 
     /** The write-ahead log and compaction keep this much of the disk. */
-    private static final long MIN_FREE_DISK_BYTES = 512 << 20;
+    static final long MIN_FREE_DISK_BYTES = 512 << 20;
+
+    static final String REMOVAL_REMEDY = "; list only the final members, or import the rows without a replace";
 
     private final Disk disk;
     private final BatchSpool spool;
@@ -31,9 +33,19 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     private final ClusterAdmin admin;
     private final LongSupplier bodyByteCount;
     private final ImportBatch.Sink sink;
+    private final boolean replaces;
     private boolean hasAdds;
+    private boolean hasReleased;
+    private boolean resolvesRemovals;
 
-    ImportStage(Disk disk, long importId, ClusterAdmin admin, LongSupplier bodyByteCount, ImportBatch.Sink sink) {
+    ImportStage(
+            Disk disk,
+            long importId,
+            ClusterAdmin admin,
+            LongSupplier bodyByteCount,
+            boolean replaces,
+            ImportBatch.Sink sink) {
+        this.replaces = replaces;
         this.disk = disk;
         this.spool = new BatchSpool(disk, importId);
         this.admin = admin;
@@ -43,6 +55,13 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
 
     @Override
     public void acceptBatch(ImportBatch batch) {
+        resolvesRemovals |= replaces && RemovalResolver.hasRemovals(batch);
+        if (resolvesRemovals && hasReleased) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the first op=remove row of a replace must be within the first " + VALIDATED_BODY_BYTES
+                            + " bytes, but is near " + batch.endPosition() + REMOVAL_REMEDY);
+        }
         try {
             if (spool.getByteCount() + batch.updates().getBytes().length > BatchSpool.MAX_HEAP_BYTES
                     && disk.getFreeBytes() < MIN_FREE_DISK_BYTES) {
@@ -54,7 +73,14 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
         }
         hasAdds |= batch.hasAdds() && batch.submittedCount() > 0;
         regions.addBatch(batch.updates());
-        if (bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES
+        if (resolvesRemovals) {
+            if (spool.getByteCount() > MAX_STAGED_BYTES) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "a replace with op=remove rows expands to more than " + MAX_STAGED_BYTES + " bytes"
+                                + REMOVAL_REMEDY);
+            }
+        } else if (bodyByteCount.getAsLong() > VALIDATED_BODY_BYTES
                 && (!regions.hasUnannouncedData() || spool.getByteCount() >= STEP_BYTES)) {
             releaseBatches();
         } else if (spool.getByteCount() > MAX_STAGED_BYTES) {
@@ -65,15 +91,22 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
         }
     }
 
-    /** Returns whether any batch so far adds a user. */
+    /** Returns whether any batch so far adds a user. Once they are released, the additions that a replace removes again do not count. */
     boolean hasAdds() {
         return hasAdds;
     }
 
     void releaseBatches() {
         regions.announceRegions(admin);
+        hasReleased = true;
         try {
-            spool.drainBatches(sink);
+            if (resolvesRemovals) {
+                RemovalResolver resolver = new RemovalResolver(sink);
+                spool.drainBatches(resolver, true);
+                hasAdds = resolver.hasMembers();
+            } else {
+                spool.drainBatches(sink, false);
+            }
         } catch (IOException e) {
             throw createDiskError(e);
         }

@@ -14,10 +14,13 @@ import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams bulk input into the cluster in bounded memory. Any thread that may block can call it. */
 public final class Importer {
+    /** An invalid body of up to this size, as sent, changes nothing. */
+    public static final long VALIDATED_BODY_BYTES = ImportStage.VALIDATED_BODY_BYTES;
+
     private final Environment environment;
     private final WriteCoordinator writes;
     private final ClusterAdmin admin;
@@ -78,6 +84,17 @@ public final class Importer {
                                     .map(TagNames::normalizePrefix)
                                     .toList());
             options.scope().checkTags(targets);
+            if (options.format() == ImportFormat.BUNDLE && options.idScheme().hasStrings()) {
+                try (BodyFile file = new BodyFile(
+                        environment.disk(),
+                        nextImportId.getAndIncrement(),
+                        ImportStage.VALIDATED_BODY_BYTES,
+                        ImportStage.MIN_FREE_DISK_BYTES)) {
+                    readBody(
+                            new ImportBody(validateStringBundle(body, file, options)), options, tag, sender::sendBatch);
+                    return new ImportResponse(sender.finishImport(), List.of());
+                }
+            }
             ImportBody countedBody = new ImportBody(body);
             if (!options.replaces()) {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, sender::sendBatch);
@@ -91,8 +108,42 @@ public final class Importer {
         } catch (OrthantException e) {
             throw e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT
                     ? translateWriteError(e, sender)
-                    : new OrthantException(e.getCode(), e.getDetail() + "; " + sender.describeProgress(), e);
+                    : new OrthantException(
+                            e.getCode(),
+                            e.getDetail() + "; " + sender.describeProgress(),
+                            e.getFailedRanges().isEmpty() ? List.of() : sender.getFailedRanges(e.getFailedRanges()),
+                            e);
         }
+    }
+
+    /**
+     * Validates a bundle that fits {@code file} in a pass of its own, since its batches may be too large to hold back. Returns a
+     * stream of the whole body.
+     */
+    private static InputStream validateStringBundle(InputStream body, BodyFile file, ImportOptions options)
+            throws IOException {
+        long byteCount = 0;
+        byte[] block = body.readNBytes(BodyFile.BLOCK_BYTES);
+        while (block.length == BodyFile.BLOCK_BYTES && file.tryWriteBlock(block)) {
+            byteCount += block.length;
+            block = body.readNBytes(BodyFile.BLOCK_BYTES);
+        }
+        if (block.length < BodyFile.BLOCK_BYTES) {
+            try (InputStream content = new ImportBody(
+                            new SequenceInputStream(file.openFile(), new ByteArrayInputStream(block)))
+                    .openContent()) {
+                new RoaringImportReader(
+                                content,
+                                options.idScheme(),
+                                batch -> options.scope().checkBatch(batch.updates()))
+                        .validateBundle();
+            }
+        } else if (byteCount < ImportStage.VALIDATED_BODY_BYTES) {
+            throw ImportStage.createDiskError(
+                    new IOException("less than " + ImportStage.MIN_FREE_DISK_BYTES + " bytes are free"));
+        }
+        return new SequenceInputStream(
+                Collections.enumeration(List.of(file.openFile(), new ByteArrayInputStream(block), body)));
     }
 
     /** Returns the names of the ignored columns. */
@@ -107,6 +158,7 @@ public final class Importer {
                         nextImportId.getAndIncrement(),
                         admin,
                         () -> Math.max(body.getByteCount(), expandedBytes.get()),
+                        options.replaces(),
                         sink)) {
             ImportBatch.Sink checkedStage = batch -> {
                 options.scope().checkBatch(batch.updates());
@@ -114,10 +166,13 @@ public final class Importer {
             };
             List<String> ignoredColumns = List.of();
             switch (format) {
-                case CSV, IDS -> ignoredColumns = readTable(content, options, tag, checkedStage);
+                case CSV -> ignoredColumns = readTable(content, TableUsage.CSV_IMPORT, options, tag, checkedStage);
+                case IDS -> ignoredColumns = readTable(content, TableUsage.ID_IMPORT, options, tag, checkedStage);
                 case PARTS ->
                     ignoredColumns = TableParts.readParts(
-                            content, checkedStage, (part, partSink) -> readTable(part, options, tag, partSink));
+                            content,
+                            checkedStage,
+                            (part, usage, partSink) -> readTable(part, usage, options, tag, partSink));
                 case ROARING32, ROARING64 ->
                     new RoaringImportReader(content, options.idScheme(), checkedStage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
@@ -130,22 +185,28 @@ public final class Importer {
                             })
                             .readBundle();
             }
-            if (options.replaces() && !options.allowsEmpty() && !stage.hasAdds()) {
-                throw new InvalidImportException("the input is empty or adds no user, as after a failed export;"
-                        + " to empty the tag, pass allow_empty=true");
-            }
+            checkHasMembers(stage, options);
             stage.releaseBatches();
+            checkHasMembers(stage, options);
             return ignoredColumns;
         }
     }
 
+    private static void checkHasMembers(ImportStage stage, ImportOptions options) throws InvalidImportException {
+        if (options.replaces() && !options.allowsEmpty() && !stage.hasAdds()) {
+            throw new InvalidImportException("the input is empty or adds no user, as after a failed export;"
+                    + " to empty the tag, pass allow_empty=true");
+        }
+    }
+
     private List<String> readTable(
-            InputStream table, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink) throws IOException {
+            InputStream table, TableUsage usage, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
+            throws IOException {
         return new TableImportReader(
                         table,
                         tag,
                         options.columns(),
-                        options.format() == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT,
+                        usage,
                         options.idScheme(),
                         createAccount(options),
                         TableImportReader.BLOCK_BYTES,

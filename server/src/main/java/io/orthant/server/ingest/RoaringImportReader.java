@@ -39,6 +39,7 @@ final class RoaringImportReader {
     private final IdScheme scheme;
     private @Nullable List<StringId> idTable;
     private long entryNumber;
+    private boolean skipsStringIds;
 
     RoaringImportReader(InputStream input, IdScheme scheme, ImportBatch.Sink sink) {
         this.scheme = scheme;
@@ -81,6 +82,12 @@ final class RoaringImportReader {
         finishInput("the end marker of the bundle");
     }
 
+    /** Like {@link #readBundle}, but the batches of a bundle of string IDs only name its tags. */
+    void validateBundle() throws IOException {
+        skipsStringIds = true;
+        readBundle();
+    }
+
     private void readIdTable() throws IOException {
         if (!scheme.hasStrings()) {
             throw createEntryError("an ID table needs a cluster of string IDs, and this one has integer IDs");
@@ -118,7 +125,9 @@ final class RoaringImportReader {
                     throw createEntryError("tag " + TagNames.describe(tag) + " has the index " + index
                             + ", but the ID table has " + table.size() + " IDs");
                 }
-                members.add(table.get((int) index));
+                if (!skipsStringIds) {
+                    members.add(table.get((int) index));
+                }
             }
         } while (hasMore);
         members.sort(null);

@@ -3,6 +3,7 @@ package io.orthant.server.ingest;
 /** Turns one line of comma-separated IDs into one ID per line, and refuses a second line, which would make it a table. */
 final class SingleLineConverter {
     private boolean hasLineEnded;
+    private boolean isInQuotes;
 
     /** Converts the next bytes of the input in place. */
     void convertBytes(byte[] bytes, int start, int end) throws InvalidImportException {
@@ -13,7 +14,8 @@ final class SingleLineConverter {
                         + " a table needs a header that names its user_id column");
             }
             hasLineEnded |= next == '\n' || next == '\r';
-            bytes[index] = next == ',' ? (byte) '\n' : next;
+            isInQuotes ^= next == '"';
+            bytes[index] = next == ',' && !isInQuotes ? (byte) '\n' : next;
         }
     }
 }

@@ -6,33 +6,49 @@ import java.util.regex.Pattern;
 
 /** Refuses ambiguous starts of a table of string IDs. Unlike an integer, such an ID can look like a title, a header or a row. */
 final class StringLayoutCheck {
-    private static final Pattern HEADER = Pattern.compile("(?i)user[_ -]?ids?");
-    private static final Pattern COLUMN_NAME = Pattern.compile(
-            "(?i)[\\h\"]*(ids|users?|[ug]?uid|([a-z]+[_ ])+id|(\\w+[_ ])?e-?mail([_ ](address|hash|sha256|md5))?)[\\h\"]*");
+    static final Pattern HEADER = Pattern.compile("(?i)user[_ -]?ids?");
+
+    private static final String ENTITY_NAMES = "user|customer|client|account|member|subscriber|visitor|contact|profile"
+            + "|person|player|device|cookie|session|anonymous|external|distinct|login|phone";
+
+    /** Only a capital letter or punctuation tells the suffix of {@code customerId} from that of {@code astrid}. */
+    private static final Pattern COLUMN_NAME = Pattern.compile("[\\h\"]*(([A-Z]?[a-z]{2,}){1,4}I[dD]s?"
+            + "|(?i:ids|[ug]?uid|idfa|gaid|msisdn|_c0|column0|f0_|([a-z]+[_ .-])+(ids?|uu?id)"
+            + "|(\\w+[_ ]|(" + ENTITY_NAMES + "|hashed)-?)?e-?mails?([_ -]?(address|hash|sha256|md5))?"
+            + "|(" + ENTITY_NAMES + ")([_ .-]?(id|uu?id|key|name|number|hash))?s?))[\\h\"]*");
+
     private static final Pattern CSV_SYNTAX = Pattern.compile("[,;]|^\\h*\".*\"\\h*$");
+    private static final Pattern SEPARATOR = Pattern.compile("[,;|]");
+
+    /** A field of the line that database clients write below the header: a column's type, or a horizontal rule. */
+    private static final Pattern TYPE_OR_RULE = Pattern.compile("\\h*([-=+:]{3,}"
+            + "|(Nullable|LowCardinality|FixedString|Array|Map|Tuple|Enum8|Enum16|Decimal|DateTime|DateTime64)\\(.*\\)"
+            + "|(?i:string|str|text|object|uuid|bool|boolean|date(32)?|datetime|timestamp|double|float(32|64)?"
+            + "|u?int(8|16|32|64|128|256)?|integer|bigint|long|n?(var)?char(\\([0-9]+\\))?))\\h*");
 
     private StringLayoutCheck() {}
 
     /** Returns whether the line that {@code layout} was parsed from is a header, and not an ID of a plain list. */
-    static boolean isHeader(TableLayout layout, List<String> earlierLines) throws InvalidImportException {
+    static boolean isHeader(TableLayout layout, List<String> earlierLines) {
         String firstName = layout.columnNames().getFirst();
         if (layout.columnNames().size() == 1 && !HEADER.matcher(firstName).matches()) {
             return firstName.equalsIgnoreCase("id") && earlierLines.stream().allMatch(String::isBlank);
         }
-        int lastUsedColumn = Math.max(
-                layout.userIdColumn(),
-                layout.tagPrefixes().keySet().stream().min(Integer::compare).orElse(layout.tagColumn()));
-        for (int index = 0; index < earlierLines.size(); index++) {
-            String[] values = earlierLines.get(index).split("\\" + layout.separator(), -1);
-            if (values.length > lastUsedColumn && !values[lastUsedColumn].isBlank() && !values[0].startsWith("sep=")) {
-                throw new InvalidImportException(
-                        index + 1,
-                        TagNames.describe(earlierLines.get(index))
-                                + " could be a title or a row; start the input with the header in line "
-                                + layout.headerLineCount());
-            }
-        }
         return true;
+    }
+
+    /** Refuses a first row that could be a second line of the header. */
+    static void checkFirstRow(TableLayout layout, String sample) throws InvalidImportException {
+        String line = sample.lines().skip(layout.headerLineCount()).findFirst().orElse("");
+        List<String> fields = TableLayout.parseFirstRecord(line, layout.separator()).stream()
+                .filter(field -> !field.isBlank())
+                .toList();
+        if (!fields.isEmpty() && fields.stream().allMatch(TYPE_OR_RULE.asMatchPredicate())) {
+            throw new InvalidImportException(
+                    layout.headerLineCount() + 1,
+                    TagNames.describe(line) + " could be a row, or the column types or underline of the header; delete"
+                            + " the line or, if it is a row, move it below another one");
+        }
     }
 
     /** Checks the first lines of a list without a header. */
@@ -47,7 +63,13 @@ final class StringLayoutCheck {
                     lines.indexOf(first) + 1,
                     TagNames.describe(first) + " could be a header or an ID; start the input with the header user_id");
         }
-        if (values.stream().allMatch(CSV_SYNTAX.asPredicate())) {
+        // An ID such as user|17 has a digit or repeats its prefix.
+        boolean couldBeTableHeader = first.chars().noneMatch(Character::isDigit)
+                && SEPARATOR
+                        .splitAsStream(first)
+                        .anyMatch(name -> COLUMN_NAME.matcher(name).matches()
+                                && values.stream().skip(1).noneMatch(value -> value.startsWith(name)));
+        if (couldBeTableHeader || values.stream().allMatch(CSV_SYNTAX.asPredicate())) {
             throw new InvalidImportException(
                     lines.indexOf(first) + 1,
                     "the separators or quotes in " + TagNames.describe(first)

@@ -63,8 +63,15 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private static final Pattern NULL_MARKER =
             Pattern.compile("\\\\{1,2}N|NULL|null|NaN|<NA>|#N/A|#REF!|#VALUE!|#NAME\\?");
 
-    /** As a spreadsheet rounds a long number. Hexadecimal IDs such as 12e45 do not match. */
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]+");
+    /** As a spreadsheet or a floating-point column rounds a long number. Hexadecimal IDs such as 12e45 do not match. */
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+[eE]\\+?|[eE]\\+)[0-9]+");
+
+    private static final Pattern WHOLE_DECIMAL = Pattern.compile("-?[0-9]+\\.0");
+
+    /** The last line of the output of psql and sqlcmd. */
+    private static final Pattern ROW_COUNT_FOOTER = Pattern.compile("\\([0-9]+ rows?( affected)?\\)");
+
+    private static final String QUOTING_REMEDY = "if that is the ID, quote it under the header user_id";
 
     private static final String LOST_DIGITS = "is in scientific notation, so a spreadsheet has probably dropped digits;"
             + " export the IDs again from their source, with the column formatted as text";
@@ -75,6 +82,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final List<IgnoredColumn> columnKinds;
     private final long[] removalCounts;
     private final QuotingCheck quoting;
+    private final RepeatedHeaderCheck repeatedHeader;
     private final @Nullable String tagParameter;
     private final char[] tagParameterChars;
     private final PairCollector collector = new PairCollector();
@@ -107,6 +115,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 layout.columnNames().stream().map(IgnoredColumn::classifyName).toList();
         removalCounts = new long[columnKinds.size()];
         quoting = new QuotingCheck(layout);
+        repeatedHeader = new RepeatedHeaderCheck(layout);
         columnTags = new char[columnKinds.size()][];
         Arrays.setAll(
                 columnTags,
@@ -176,6 +185,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         removalColumns.clear();
         Arrays.fill(columnTagLengths, 0);
         quoting.beginRow();
+        repeatedHeader.beginRow();
     }
 
     @Override
@@ -190,16 +200,21 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             hasOpenQuote |= isQuoted;
         }
         quoting.addField(column, buffer, start, end, isQuoted);
-        while (start < end && isPadding(buffer[start])) {
+        // A string ID may contain U+FEFF. It is a byte order mark only where a concatenated file can start.
+        boolean isStringId = scheme.hasStrings() && column == layout.userIdColumn();
+        while (start < end && isPadding(buffer[start], !(isStringId && isQuoted))) {
             start++;
         }
-        while (start < end && isPadding(buffer[end - 1])) {
+        while (start < end && isPadding(buffer[end - 1], !isStringId)) {
             end--;
         }
         if (start == end) {
             return;
         }
         isBlank = false;
+        if (scheme.hasStrings()) {
+            repeatedHeader.addField(column, buffer, start, end);
+        }
         if (column == layout.userIdColumn()) {
             userId = scheme.hasStrings() ? -1 : parseDigits(buffer, start, end);
             isUserIdQuoted = isQuoted;
@@ -220,12 +235,18 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 && (layout.tagPrefixes().isEmpty() || columnKinds.get(column) != IgnoredColumn.OTHER)
                 && columnKinds.get(column).indicatesRemoval(buffer, start, end)) {
             removalColumns.set(column);
-            if (usage == TableUsage.USER_DELETION) {
+            if (!usage.isImport()) {
                 return;
             }
             rowError = "field " + (column + 1) + " is " + TagNames.describe(new String(buffer, start, end - start))
                     + ", which suggests a removal, but without an op column the row would add; turn that column into"
                     + " an op column with the values add and remove, or delete it";
+        } else if (usage == TableUsage.USER_DELETION
+                && rowError == null
+                && columnKinds.get(column).indicatesRetention(buffer, start, end)) {
+            rowError = "field " + (column + 1) + " is " + TagNames.describe(new String(buffer, start, end - start))
+                    + ", which does not ask for a deletion, but every row would delete its user; remove that row, or"
+                    + " that column";
         }
     }
 
@@ -301,6 +322,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 && EXACT_DECIMAL.matcher(value).matches();
     }
 
+    static boolean isWholeDecimal(String value) {
+        return value.endsWith(".0") && WHOLE_DECIMAL.matcher(value).matches();
+    }
+
     static boolean isNullMarker(CharSequence value) {
         // The first character spares most values the pattern.
         return !value.isEmpty()
@@ -334,15 +359,25 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             if (buffer[index] == REPLACEMENT_CHARACTER) {
                 return NOT_UTF8;
             }
-            if (buffer[index] == '\\'
-                    && index > start
-                    && buffer[index - 1] == '\\'
-                    && (isQuoted || layout.separator() == '\t')) {
-                return "has two backslashes in a row, which PostgreSQL, MySQL and Spark write for one; write the tag"
-                        + " without quotes in a comma-separated file, or name it in the request";
+            String escape = index > start && buffer[index - 1] == '\\' ? describeEscape(buffer[index], isQuoted) : null;
+            if (escape != null) {
+                return escape + "; write the tag without quotes in a comma-separated file, or name it in the request";
             }
         }
         return null;
+    }
+
+    /** Returns why a backslash before {@code character} may be an escape that the writer of the table added, or null. */
+    private @Nullable String describeEscape(char character, boolean isQuoted) {
+        boolean isTabSeparated = layout.separator() == '\t' && !layout.isVerbatim();
+        if (character == '\\' && (isQuoted || isTabSeparated)) {
+            return "has two backslashes in a row, which PostgreSQL, MySQL and Spark write for one";
+        }
+        // One column shows no separator.
+        boolean mayBeTabSeparated = isTabSeparated || layout.columnNames().size() == 1;
+        return (character == '\'' || character == '"') && !isQuoted && mayBeTabSeparated
+                ? "has a backslash before a quote, which ClickHouse and Hive add in tab-separated files"
+                : null;
     }
 
     /** Returns the value of an ID in ASCII digits, or -1 for anything else. */
@@ -389,17 +424,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private StringId parseStringId() throws InvalidImportException {
-        String cause;
-        if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            cause = NOT_UTF8;
-        } else if (!isUserIdQuoted && isNullMarker(userIdText)) {
-            cause =
-                    "stands for a missing value; delete the row or, if that is the ID, quote it under the header user_id";
-        } else if (!isUserIdQuoted
-                && userIdText.indexOf('+') >= 0
-                && ROUNDED_NUMBER.matcher(userIdText).matches()) {
-            cause = LOST_DIGITS;
-        } else {
+        String cause = findStringIdProblem();
+        if (cause == null) {
             try {
                 return StringId.parse(userIdText, scheme.hash());
             } catch (IllegalArgumentException e) {
@@ -409,9 +435,51 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
     }
 
-    private static boolean isPadding(char character) {
+    /** Returns why {@code userIdText} may not be the ID that the writer of the table meant, or null. */
+    private @Nullable String findStringIdProblem() {
+        if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            return NOT_UTF8;
+        }
+        if (repeatedHeader.isHeader(userIdText, isUserIdQuoted)) {
+            return "looks like a header among the rows, as in concatenated or sorted files; keep one header, in the first"
+                    + " line, or, " + QUOTING_REMEDY;
+        }
+        if (!isUserIdQuoted && isNullMarker(userIdText)) {
+            return "stands for a missing value; delete the row or, " + QUOTING_REMEDY;
+        }
+        if (!isUserIdQuoted
+                && (userIdText.indexOf('+') >= 0 || userIdText.indexOf('.') >= 0)
+                && ROUNDED_NUMBER.matcher(userIdText).matches()) {
+            return LOST_DIGITS;
+        }
+        if (usage == TableUsage.ID_IMPORT && layout.isVerbatim()) {
+            return null;
+        }
+        if (!isUserIdQuoted && isWholeDecimal(userIdText)) {
+            return "could be an integer that passed through a floating-point column; export the IDs as integers or as"
+                    + " text or, " + QUOTING_REMEDY;
+        }
+        if (!isUserIdQuoted
+                && userIdText.startsWith("(")
+                && ROW_COUNT_FOOTER.matcher(userIdText).matches()) {
+            return "looks like the row count that a database client appends; delete the line or, " + QUOTING_REMEDY;
+        }
+        for (int index = userIdText.indexOf('\\');
+                index >= 0 && index + 1 < userIdText.length();
+                index = userIdText.indexOf('\\', index + 1)) {
+            String escape = describeEscape(userIdText.charAt(index + 1), isUserIdQuoted);
+            if (escape != null) {
+                return escape + "; export the table as CSV without escapes, or list the IDs with the format ids";
+            }
+        }
+        return null;
+    }
+
+    private static boolean isPadding(char character, boolean includesByteOrderMark) {
         return character == ' '
                 || character == '\t'
-                || (character > '~' && (Character.isSpaceChar(character) || character == BYTE_ORDER_MARK));
+                || (character > '~'
+                        && (Character.isSpaceChar(character)
+                                || (includesByteOrderMark && character == BYTE_ORDER_MARK)));
     }
 }

@@ -238,17 +238,23 @@ public final class TableImportReader {
 
     /** Returns whether a field of a comma-separated row needs quotes, also in order not to stand for a missing value or an integer. */
     public static boolean needsQuotes(byte[] utf8) {
+        byte previous = 0;
         for (byte character : utf8) {
-            if (character == ',' || character == '"' || character == '\n' || character == '\r') {
+            if (character == ','
+                    || character == '"'
+                    || character == '\n'
+                    || character == '\r'
+                    || (character == '\'' && previous == '\\')) {
                 return true;
             }
+            previous = character;
         }
         // One character spares most values the decoding.
         if (utf8.length < 2 || (utf8[utf8.length - 2] != '.' && !TableBlockParser.canStartNullMarker((char) utf8[0]))) {
             return false;
         }
         String value = new String(utf8, UTF_8);
-        return TableBlockParser.isNullMarker(value) || TableBlockParser.isExactDecimal(value);
+        return TableBlockParser.isNullMarker(value) || TableBlockParser.isWholeDecimal(value);
     }
 
     /** Returns whether a column with this name and value would mark a row as a removal. */
@@ -263,15 +269,19 @@ public final class TableImportReader {
      */
     public static List<String> readUserIds(InputStream input, IdScheme scheme, Consumer<IdSet> userIds)
             throws IOException {
+        return readUserIds(input, scheme, TableUsage.USER_DELETION, userIds);
+    }
+
+    /** Like {@link #readUserIds(InputStream, IdScheme, Consumer)}, for the users whose suppression ends. */
+    public static List<String> readUnsuppressedUserIds(InputStream input, IdScheme scheme, Consumer<IdSet> userIds)
+            throws IOException {
+        return readUserIds(input, scheme, TableUsage.USER_UNSUPPRESSION, userIds);
+    }
+
+    private static List<String> readUserIds(
+            InputStream input, IdScheme scheme, TableUsage usage, Consumer<IdSet> userIds) throws IOException {
         TableImportReader reader = new TableImportReader(
-                input,
-                "unused",
-                TableColumns.DEFAULT,
-                TableUsage.USER_DELETION,
-                scheme,
-                Runnable::run,
-                BLOCK_BYTES,
-                batch -> {
+                input, "unused", TableColumns.DEFAULT, usage, scheme, Runnable::run, BLOCK_BYTES, batch -> {
                     for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
                         userIds.accept(IdSets.collect(update.getIds()));
                     }
@@ -283,7 +293,10 @@ public final class TableImportReader {
         List<String> ignoredColumns = reader.readRows();
         for (int column = 0; column < reader.removalCounts.length; column++) {
             long removalCount = reader.removalCounts[column];
-            if (removalCount > 0 && removalCount < reader.rowCount) {
+            boolean isDeletionFlag = usage == TableUsage.USER_DELETION
+                    && IgnoredColumn.classifyName(reader.layout.columnNames().get(column))
+                            .isFlag();
+            if ((removalCount > 0 || isDeletionFlag) && removalCount < reader.rowCount) {
                 throw new InvalidImportException("column "
                         + TagNames.describe(reader.layout.columnNames().get(column))
                         + " marks only " + removalCount + " of " + reader.rowCount

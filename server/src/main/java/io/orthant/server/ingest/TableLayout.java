@@ -2,10 +2,12 @@ package io.orthant.server.ingest;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.TableColumns;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,8 +46,8 @@ record TableLayout(
     /** No field that matters comes close, and an unclosed quote must not buffer the whole input. */
     private static final int MAX_FIELD_CHARS = 1 << 20;
 
-    /** A Unicode noncharacter, because FastCSV cannot turn quoting off. */
-    private static final char NO_QUOTE = '\uFFFE';
+    /** A low surrogate, which starts no decoded field, because FastCSV cannot turn quoting off. */
+    private static final char NO_QUOTE = '\uDC00';
 
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
@@ -82,10 +84,17 @@ record TableLayout(
             if (idType == IdType.INTEGER && STARTS_WITH_NUMBER.matcher(line).find()) {
                 break;
             }
-            for (char separator : SEPARATORS) {
-                TableLayout layout = parseHeader(line, separator, index + 1, hasTagParameter, columns, idType);
+            for (char separator : listSeparators(line)) {
+                TableLayout layout = parseHeader(
+                        lines.subList(index, lines.size()), separator, index + 1, hasTagParameter, columns, idType);
                 if (layout != null
-                        && (idType == IdType.INTEGER || StringLayoutCheck.isHeader(layout, lines.subList(0, index)))) {
+                        && (idType == IdType.INTEGER
+                                || columns.idColumn() != null
+                                || StringLayoutCheck.isHeader(layout, lines.subList(0, index)))) {
+                    TitleCheck.checkTitles(layout, lines.subList(0, index));
+                    if (idType == IdType.STRING) {
+                        StringLayoutCheck.checkFirstRow(layout, sample);
+                    }
                     return layout;
                 }
             }
@@ -122,6 +131,18 @@ record TableLayout(
                         .orElse("the input is empty"));
     }
 
+    /** Those that occur in {@code line} come first; any other would read a header such as {@code user_id;} as one column. */
+    private static List<Character> listSeparators(String line) {
+        return SEPARATORS.stream()
+                .sorted(Comparator.comparing(separator -> line.indexOf(separator) < 0))
+                .toList();
+    }
+
+    /** Returns whether the input is a plain list of string IDs, such as a text export, which has no quoting. No ID contains a tab. */
+    boolean isVerbatim() {
+        return headerLineCount == 0 && separator == '\t';
+    }
+
     boolean isIgnored(int column) {
         return column != userIdColumn && column != tagColumn && column != opColumn && !tagPrefixes.containsKey(column);
     }
@@ -153,9 +174,7 @@ record TableLayout(
     }
 
     CsvReader.CsvReaderBuilder createReaderBuilder() {
-        // A plain list of string IDs, such as a text export, has no quoting, and no ID contains a tab.
-        boolean isVerbatim = headerLineCount == 0 && separator == '\t';
-        return createReaderBuilder(separator).quoteCharacter(isVerbatim ? NO_QUOTE : '"');
+        return createReaderBuilder(separator).quoteCharacter(isVerbatim() ? NO_QUOTE : '"');
     }
 
     private static CsvReader.CsvReaderBuilder createReaderBuilder(char separator) {
@@ -167,15 +186,30 @@ record TableLayout(
                 .maxBufferSize(MAX_FIELD_CHARS);
     }
 
-    private static @Nullable TableLayout parseHeader(
-            String line, char separator, int lineNumber, boolean hasTagParameter, TableColumns columns, IdType idType)
-            throws InvalidImportException {
-        List<String> fields;
+    /** Returns the fields of the first record of {@code text}, or none if its quoting is malformed. */
+    static List<String> parseFirstRecord(String text, char separator) {
         try {
-            fields = createReaderBuilder(separator).ofSingleCsvRecord(line).getFields();
+            return createReaderBuilder(separator).skipEmptyLines(false).ofCsvRecord(text).stream()
+                    .findFirst()
+                    .map(CsvRecord::getFields)
+                    .orElse(List.of());
         } catch (CsvParseException e) {
-            return null;
+            return List.of();
         }
+    }
+
+    /** Parses the record that starts in the first of {@code lines}. A quoted name may continue in the next ones. */
+    private static @Nullable TableLayout parseHeader(
+            List<String> lines,
+            char separator,
+            int lineNumber,
+            boolean hasTagParameter,
+            TableColumns columns,
+            IdType idType)
+            throws InvalidImportException {
+        String line = lines.getFirst();
+        // A quote that stays open encloses the appended separator.
+        List<String> fields = parseFirstRecord(String.join("\n", lines) + "\n" + separator, separator);
         List<String> names = new ArrayList<>(fields);
         names.replaceAll(TableLayout::normalizeColumnName);
         while (!names.isEmpty() && names.getLast().isEmpty()) {
@@ -191,6 +225,16 @@ record TableLayout(
         if (userIdColumn == ABSENT) {
             return null;
         }
+        if (fields.stream().anyMatch(field -> field.contains("\n") && field.indexOf(separator) >= 0)) {
+            throw new InvalidImportException(
+                    lineNumber,
+                    "a quote in the header " + TagNames.describe(line)
+                            + " is not closed, or encloses what could be rows; write the header in one line");
+        }
+        int lineBreakCount = (int) String.join("", fields)
+                .chars()
+                .filter(character -> character == '\n')
+                .count();
         // A column has one meaning, even if its name is tag or op.
         names.set(userIdColumn, "");
         Map<Integer, String> tagPrefixes = new HashMap<>();
@@ -217,10 +261,11 @@ record TableLayout(
         int opColumn = findColumn(names, lineNumber, OP_NAMES);
         List<String> columnNames =
                 fields.stream().limit(names.size()).map(String::strip).toList();
-        boolean hasQuotedHeader = line.contains('"' + fields.get(userIdColumn) + '"');
+        boolean hasQuotedHeader =
+                String.join("\n", lines.subList(0, lineBreakCount + 1)).contains('"' + fields.get(userIdColumn) + '"');
         return new TableLayout(
                 separator,
-                lineNumber,
+                lineNumber + lineBreakCount,
                 columnNames,
                 hasQuotedHeader,
                 userIdColumn,

@@ -2,6 +2,7 @@ package io.orthant.server.ingest;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,12 +15,24 @@ public final class TableParts {
     /** The name of the last entry. Without it, a stream that is cut between two entries would look complete. */
     public static final String END_MARKER = "_SUCCESS";
 
+    /** A zip extra field without data that marks a part as {@code format=ids}. */
+    private static final byte[] ID_LIST_FIELD = {'I', 'D', 0, 0};
+
     interface PartReader {
         /** Returns the names of the ignored columns. */
-        List<String> readPart(InputStream part, ImportBatch.Sink sink) throws IOException;
+        List<String> readPart(InputStream part, TableUsage usage, ImportBatch.Sink sink) throws IOException;
     }
 
     private TableParts() {}
+
+    /** Returns the entry of a part that is read as {@code format=ids} if {@code isIdList}, and else as {@code format=csv}. */
+    public static ZipEntry createEntry(String name, boolean isIdList) {
+        ZipEntry entry = new ZipEntry(name);
+        if (isIdList) {
+            entry.setExtra(ID_LIST_FIELD.clone());
+        }
+        return entry;
+    }
 
     /** Returns the names of the columns that any part ignores. */
     static List<String> readParts(InputStream content, ImportBatch.Sink sink, PartReader reader) throws IOException {
@@ -36,6 +49,9 @@ public final class TableParts {
                 try {
                     ignoredColumns.addAll(reader.readPart(
                             new ImportBody(parts).openContent(),
+                            Arrays.equals(entry.getExtra(), ID_LIST_FIELD)
+                                    ? TableUsage.ID_IMPORT
+                                    : TableUsage.CSV_IMPORT,
                             batch -> sink.acceptBatch(batch.withEndPosition(batch.endPosition() + " of " + name))));
                 } catch (InvalidImportException e) {
                     throw new InvalidImportException(name + ": " + e.getMessage());

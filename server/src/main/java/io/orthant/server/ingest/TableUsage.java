@@ -7,5 +7,11 @@ enum TableUsage {
     /** {@code format=ids}: the caller has stated that commas separate IDs. */
     ID_IMPORT,
     /** A list of users to delete, whose rows may say so. */
-    USER_DELETION
+    USER_DELETION,
+    /** A list of users whose suppression ends. Unlike a deletion, it may hold rows that are marked as not deleted. */
+    USER_UNSUPPRESSION;
+
+    boolean isImport() {
+        return this == CSV_IMPORT || this == ID_IMPORT;
+    }
 }

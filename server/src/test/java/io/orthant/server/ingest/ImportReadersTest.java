@@ -76,7 +76,11 @@ class ImportReadersTest {
                 "Buyers\nID\n1\n\"2\"\n",
                 "user_id,op,event\n1,add,remove\n2,add,view\n",
                 "user_id,grade,airport,action,deleted\n1,D,DEL,click,0\n2,-,,view,NULL\n",
-                "name;user_id\nx;1\ny;2\n"
+                "name;user_id\nx;1\ny;2\n",
+                "Report,2027-01-09\nname,user_id\nx,1\ny,2\n",
+                "user_id,\"total\r\nspend\"\r\n1,5\r\n2,6\r\n",
+                "\tuser_id\n0\t1\n1\t2\n",
+                "user_id,__DORIS_DELETE_SIGN__,deletion_status,deleted_posts\n1,0,none,1\n2,0,,1\n"
             })
     void readsIdLists(String text) throws IOException {
         assertThat(readTable(text.getBytes(UTF_8), "a")).isEqualTo(Map.of("a", Set.of(1L, 2L)));
@@ -126,6 +130,17 @@ class ImportReadersTest {
                 Arguments.of("user_id,tag,note\n1, \"a\",\"open\n2,a,x\n", null, "line 2: a quote is opened"),
                 Arguments.of("user_id,tag\n1,\"a\"b\n", null, "line 2: malformed quoting"),
                 Arguments.of("1,a\nuser_id,tag\n2,a\n", null, "found no header"),
+                Arguments.of("a,1\ntag,user_id\nb,2\n", null, "line 1: \"a,1\" could be a title or a row"),
+                Arguments.of("Report\n17.0,a\nuser_id,tag\n", null, "line 2: \"17.0,a\" could be a title"),
+                Arguments.of("\"a,b\",1\ntag,user_id\n", null, "could be a title"),
+                Arguments.of("x,\"a\nb\",1\nname,note,user_id\n", "a", "could be a title"),
+                Arguments.of("user_id,\"note\n1,x\n2,55\"\n", "a", "line 1: a quote in the header"),
+                Arguments.of("user_id,tag,__DORIS_DELETE_SIGN__\n1,a,1\n", null, "suggests a removal"),
+                Arguments.of("user_id,deleteRequested\n1,true\n", "a", "suggests a removal"),
+                Arguments.of("user_id,is_not_deleted\n1,false\n", "a", "suggests a removal"),
+                Arguments.of("user_id,row_kind\n1,-D\n", "a", "suggests a removal"),
+                Arguments.of("user_id\ttag\n1\tmen\\'s\n", null, "a backslash before a quote"),
+                Arguments.of("\"[1,8,15]\"\n", "a", "user_id \"[1,8,15]\""),
                 Arguments.of("user_id,tag,Tag\n", null, "both mean tag"),
                 Arguments.of("17,2024\n18,2024\n", "a", "line 1: field 2"),
                 Arguments.of("1,2,x\n", "a", "value 3: user_id \"x\""),
@@ -209,12 +224,43 @@ class ImportReadersTest {
                 "17,2027\n",
                 "user_id,op\n1,remove\n",
                 "user_id,tag\n1,a\n",
-                "user_id,request_type\n1,delete\n2,access\n"
+                "user_id,request_type\n1,delete\n2,access\n",
+                "user_id,request_type\n2,access\n",
+                "user_id,is_deleted\n1,false\n2,false\n",
+                "user_id,deleted_at\n1,\n",
+                "user_id,is_current\n1,true\n",
+                "user_id,do_not_delete\n1,true\n",
+                "user_id,deletion_approved\n1,no\n",
+                "user_id,action\n1,insert\n",
+                "ann,1\nname,user_id\nbob,2\n"
             })
     void refusesUserIdsFromAnAmbiguousTable(String text) {
         assertThatThrownBy(() ->
                         TableImportReader.readUserIds(openContent(text.getBytes(UTF_8)), IdScheme.INTEGER, _ -> {}))
                 .isInstanceOf(InvalidImportException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"is_deleted\n7,true", "deletion_status\n7,pending", "last_action\n7,click"})
+    void deletesAUserWhoseRowDoesNotSayOtherwise(String text) throws IOException {
+        List<Long> userIds = new ArrayList<>();
+        TableImportReader.readUserIds(
+                openContent(("user_id," + text).getBytes(UTF_8)), IdScheme.INTEGER, ids -> ids.forEach(userIds::add));
+        assertThat(userIds).containsExactly(7L);
+    }
+
+    @Test
+    void readsABitmapWhoseBucketCountEqualsTheGzipSignature() throws IOException {
+        Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
+        LongStream.range(0, 0x088B1F).forEach(key -> bitmap.addLong(key << 32));
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bitmap.serializePortable(new DataOutputStream(bytes));
+        List<ImportBatch> batches = new ArrayList<>();
+
+        new RoaringImportReader(openContent(bytes.toByteArray()), IdScheme.INTEGER, batches::add).readBitmap("a", true);
+
+        assertThat(batches.stream().mapToLong(ImportBatch::submittedCount).sum())
+                .isEqualTo(0x088B1F);
     }
 
     @Test

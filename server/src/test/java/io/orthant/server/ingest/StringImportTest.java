@@ -68,6 +68,64 @@ class StringImportTest {
                 .hasMessageContaining(cause);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '>', quoteCharacter = '`', textBlock = """
+        user_id/ann/user_id/bob > line 3: user_id "user_id" looks like a header
+        "user_id","note"/"ann",""/"user_id","note" > line 3: user_id "user_id" looks like a header
+        user_id,note/ann,x/note,user_id/y,bob > line 3: user_id "note" looks like a header
+        "id"/"ann"/\uFEFF"id" > looks like a header
+        "user_id","note"/"String","Nullable(String)"/"ann","" > line 2
+        user_id/---------/ann > underline
+        user_id/ann/(1 row) > row count
+        customerId/ann > could be a header or an ID
+        Member-ID/ann > could be a header or an ID
+        customer|score/ann|5 > could belong to the ID
+        user_id/-1.2345678901234568e+18 > scientific notation
+        user_id/1.2345678901234568E18 > scientific notation
+        user_id/17.0 > floating-point column
+        user_id/"CORP\\\\ann" > two backslashes
+        user_id/o\\'brien > a backslash before a quote
+        """)
+    void refusesALineThatMayBeNoUser(String lines, String cause) {
+        assertThatThrownBy(() -> readTable(lines.replace('/', '\n'), "a", TableUsage.CSV_IMPORT))
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '>', quoteCharacter = '`', textBlock = """
+        user_id,"total/spend"/ann,5 > ann
+        user_id;/ann; > ann
+        user_id,note/note,x/text,y > note text
+        user_id/"user_id"/"17.0" > user_id 17.0
+        astrid/david > astrid david
+        user|ann/user|bob > user|ann user|bob
+        user_id/CORP\\tom/1.5/12e45 > CORP\\tom 1.5 12e45
+        """)
+    void readsIdsThatResembleOtherLines(String lines, String userIds) throws IOException {
+        readTable(lines.replace('/', '\n'), "a", TableUsage.CSV_IMPORT);
+        assertThat(tags).isEqualTo(Map.of("a", Set.of(userIds.split(" "))));
+    }
+
+    @Test
+    void readsEveryIdOfATextExport() throws IOException {
+        List<String> userIds = List.of("ann", "\uFFFEann", "ann\uFEFF", "17.0", "a\\\\b", "o\\'b", "\uD83D\uDC00");
+        readTable(String.join("\n", userIds), "a", TableUsage.ID_IMPORT);
+        assertThat(tags).isEqualTo(Map.of("a", Set.copyOf(userIds)));
+    }
+
+    @Test
+    void readsATableWithOnlyTheNamedIdColumn() throws IOException {
+        readTable("customer_id\nann\n", "a", TableColumns.parse("customer_id", null), TableUsage.CSV_IMPORT);
+        assertThat(tags).isEqualTo(Map.of("a", Set.of("ann")));
+    }
+
+    @Test
+    void refusesARowAboveTheHeaderWhoseFirstAttributeIsMissing() {
+        TableColumns columns = TableColumns.parse(null, "gender,country");
+        assertThatThrownBy(() -> readTable("ann,,DE\nuser_id,gender,country\n", null, columns, TableUsage.CSV_IMPORT))
+                .hasMessageContaining("could be a title or a row");
+    }
+
     @Test
     void readsABundleWithSeveralIdTables() throws IOException {
         List<String> userIds =
@@ -108,10 +166,15 @@ class StringImportTest {
     }
 
     private void readTable(String text, @Nullable String tag, TableUsage usage) throws IOException {
+        readTable(text, tag, TableColumns.DEFAULT, usage);
+    }
+
+    private void readTable(String text, @Nullable String tag, TableColumns columns, TableUsage usage)
+            throws IOException {
         new TableImportReader(
                         new ByteArrayInputStream(text.getBytes(UTF_8)),
                         tag,
-                        TableColumns.DEFAULT,
+                        columns,
                         usage,
                         SCHEME,
                         Runnable::run,

@@ -191,14 +191,14 @@ class DataCommandsTest {
         Shell.Result rounded = shell.tryOrthant("import", "rounded.csv");
         Shell.Result truncated = shell.tryOrthant("import", "truncated.gz", "--tag", "bad");
         Shell.Result damaged = shell.tryOrthant("import", "second-member.gz", "--tag", "bad");
-        Shell.Result ambiguous = shell.tryOrthant("import", "whole.gz", "truncated.gz", "--tag", "bad", "--replace");
+        Shell.Result joined = shell.tryOrthant("import", "whole.gz", "truncated.gz", "--tag", "bad", "--replace");
 
-        assertThat(List.of(rounded, truncated, damaged, ambiguous))
+        assertThat(List.of(rounded, truncated, damaged, joined))
                 .extracting(Shell.Result::exitCode)
                 .containsOnly(2);
         assertThat(rounded.errors()).contains("rounded.csv", "line 3", "1.23457E+15");
         assertThat(truncated.errors()).contains("cannot read truncated.gz");
-        assertThat(ambiguous.errors()).contains("one file per tag");
+        assertThat(joined.errors()).contains("truncated.gz", "nothing was imported");
         assertThat(cluster.getClient().listTags("bad", null, 10).tags()).isEmpty();
     }
 

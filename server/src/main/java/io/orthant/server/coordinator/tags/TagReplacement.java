@@ -18,6 +18,10 @@ public final class TagReplacement {
     /** Stages additions to the targets. After {@code overloaded} the call may be repeated; any other failure is final. */
     public CompletableFuture<Void> addMembers(UpdateBatch batch) {
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (update.getKind() != UpdateBatch.Kind.ADD) {
+                throw new IllegalArgumentException(
+                        "a range would stage the IDs of " + update.getKind() + " as members");
+            }
             if (!targets.contains(update.getTag())) {
                 throw new IllegalArgumentException("tag " + TagNames.describe(update.getTag()) + " is not a target");
             }

@@ -1,0 +1,410 @@
+package io.orthant.testkit.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.cli.importing.BulkImport;
+import io.orthant.cli.importing.ImportSettings;
+import io.orthant.client.BundleWriter;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.IdType;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.TableColumns;
+import io.orthant.client.api.Update;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The result of an import depends on its rows, and not on how they reach the cluster. */
+class ImportArrivalTest {
+    enum Arrival {
+        FILE,
+        PIPE,
+        GZIP_PIPE,
+        ZSTD_FILE,
+        DIRECTORY,
+        SHELL_PATTERN,
+        FILES_AND_PIPE,
+        ARCHIVE,
+        HTTP,
+        HTTP_GZIP
+    }
+
+    private static final int SEED_COUNT = 8;
+    private static final List<String> PLANS = List.of("free", "paid", "men's, \"XL\"");
+    private static final Map<IdType, LocalCluster> CLUSTERS = new EnumMap<>(IdType.class);
+    private static final Map<IdType, OrthantClient> CLIENTS = new EnumMap<>(IdType.class);
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startClusters(@TempDir Path clusterDirectory) throws IOException {
+        for (IdType idType : IdType.values()) {
+            LocalCluster cluster = LocalCluster.start(
+                    clusterDirectory.resolve(idType.name()),
+                    LocalClusterOptions.ofFreePorts(1).withHeap("512m").withIdType(idType));
+            CLUSTERS.put(idType, cluster);
+            CLIENTS.put(idType, cluster.createClientBuilder().build());
+        }
+    }
+
+    @AfterAll
+    static void stopClusters() {
+        CLIENTS.values().forEach(OrthantClient::close);
+        CLUSTERS.values().forEach(LocalCluster::close);
+    }
+
+    /** The seed's low bits choose among a replace or not, a tag or a tag column, and the ID types. */
+    @ParameterizedTest
+    @EnumSource
+    void resultIsThatOfTheRowsInOrder(Arrival arrival) throws Exception {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Random random = new Random(seed + (long) SEED_COUNT * arrival.name().hashCode());
+            boolean replaces = (seed & 1) == 0;
+            boolean hasTagColumn = (seed & 2) == 0;
+            OrthantClient client = CLIENTS.get((seed & 4) == 0 ? IdType.INTEGER : IdType.STRING);
+            String name = arrival + "_" + seed;
+            String oldTag = hasTagColumn ? name + ":free" : name;
+            client.update(List.of(Update.add(oldTag, List.of("0", "99"))));
+            Set<String> expected = new TreeSet<>(replaces ? Set.of() : Set.of(oldTag + "=0", oldTag + "=99"));
+            String separator = List.of(",", ";", "\t", "|").get(random.nextInt(4));
+            String lineEnd = random.nextBoolean() ? "\n" : "\r\n";
+            String header = String.join(separator, "op", name, "user_id") + lineEnd;
+            List<String> parts = new ArrayList<>();
+            for (int partCount = random.nextInt(2, 6); parts.size() < partCount; ) {
+                StringBuilder rows = new StringBuilder();
+                for (int rowCount = random.nextInt(12); rowCount > 0; rowCount--) {
+                    String plan = PLANS.get(random.nextInt(PLANS.size()));
+                    String userId = Integer.toString(random.nextInt(4));
+                    String pair = (hasTagColumn ? name + ":" + plan : name) + "=" + userId;
+                    boolean isAdd = random.nextInt(3) > 0;
+                    var _ = isAdd ? expected.add(pair) : expected.remove(pair);
+                    rows.append(String.join(
+                                    separator,
+                                    isAdd ? "add" : "remove",
+                                    '"' + plan.replace("\"", "\"\"") + '"',
+                                    userId))
+                            .append(lineEnd);
+                }
+                parts.add(rows.toString());
+            }
+            ImportSettings settings = new ImportSettings(
+                    null,
+                    hasTagColumn ? null : name,
+                    "",
+                    TableColumns.parse(null, hasTagColumn ? name : null),
+                    replaces,
+                    true,
+                    8);
+
+            importParts(client, settings, arrival, name, header, parts, random);
+
+            assertThat(listPairs(client, hasTagColumn ? name + ":" : name, !hasTagColumn))
+                    .as("seed %d, parts %s", seed, parts)
+                    .isEqualTo(expected);
+        }
+    }
+
+    private void importParts(
+            OrthantClient client,
+            ImportSettings settings,
+            Arrival arrival,
+            String name,
+            String header,
+            List<String> parts,
+            Random random)
+            throws Exception {
+        byte[] whole = (header + String.join("", parts)).getBytes(UTF_8);
+        List<Path> files = new ArrayList<>();
+        for (String rows : parts) {
+            byte[] content = (rows.isEmpty() ? "" : header + rows).getBytes(UTF_8);
+            boolean isCompressed = random.nextBoolean();
+            files.add(writeFile(
+                    name + "/part-0000" + files.size() + (isCompressed ? ".csv.gz" : ".csv"),
+                    isCompressed ? compressBytes(content) : content));
+        }
+        files.add(writeFile(name + "/part-00009.csv", header.getBytes(UTF_8)));
+        Path marker = writeFile(name + "/_SUCCESS", "{\"committer\": \"magic\"}".getBytes(UTF_8));
+        ImportParameters parameters =
+                new ImportParameters(ImportFormat.CSV, settings.tag(), settings.replaces(), true, settings.columns());
+        switch (arrival) {
+            case FILE -> importPaths(client, settings, writeFile(name + ".csv", whole));
+            case PIPE -> importWithPipe(client, settings, whole, Path.of("-"));
+            case GZIP_PIPE -> importWithPipe(client, settings, compressBytes(whole), Path.of("-"));
+            case ZSTD_FILE -> importPaths(client, settings, writeFile(name + ".csv.zst", Zstd.compress(whole)));
+            case DIRECTORY -> importPaths(client, settings, directory.resolve(name));
+            case SHELL_PATTERN ->
+                importPaths(
+                        client,
+                        settings,
+                        Stream.concat(Stream.of(marker), files.stream()).toArray(Path[]::new));
+            case FILES_AND_PIPE -> {
+                files.set(1, Path.of("-"));
+                importWithPipe(client, settings, (header + parts.get(1)).getBytes(UTF_8), files.toArray(Path[]::new));
+            }
+            case ARCHIVE -> {
+                Collections.shuffle(files, random);
+                importPaths(client, settings, writeArchive(name + ".zip", files));
+            }
+            case HTTP -> client.importData(parameters, whole);
+            case HTTP_GZIP -> client.importData(parameters, compressBytes(whole));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replaceAppliesRemovalsAcrossBatches(IdType idType) {
+        OrthantClient client = CLIENTS.get(idType);
+        StringBuilder rows = new StringBuilder("user_id,op\n");
+        // Enough sparse IDs that the later batches wait in a file.
+        long[] userIds = new Random(1)
+                .longs(idType == IdType.STRING ? 150_000 : 500_000, 0, Long.MAX_VALUE)
+                .toArray();
+        Arrays.stream(userIds).forEach(userId -> rows.append(userId).append(",add\n"));
+        Arrays.stream(userIds).skip(10).forEach(userId -> rows.append(userId).append(",remove\n"));
+        rows.append(userIds[userIds.length / 2]).append(",add\n");
+
+        client.importData(ImportFormat.CSV, "batches", true, rows.toString().getBytes(UTF_8));
+
+        assertThat(client.count("batches")).isEqualTo(11);
+        assertThatThrownBy(() -> client.importData(
+                        ImportFormat.CSV, "batches", true, "user_id,op\n1,add\n1,remove\n".getBytes(UTF_8)))
+                .hasMessageContaining("allow_empty=true");
+        assertThat(client.count("batches")).isEqualTo(11);
+    }
+
+    @Test
+    void replaceWithABitmapAmongItsPartsChangesNothing() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        client.update(List.of(Update.add("country:DE", 1)));
+        writeFile("users/a.csv", "user_id,country\n2,FR\n".getBytes(UTF_8));
+        writeFile("users/b.bin", new byte[] {0x3a, 0x30, 0, 0, 0, 0, 0, 0});
+        ImportSettings settings =
+                new ImportSettings(null, null, "", TableColumns.parse(null, "country"), true, false, 1);
+
+        assertThatThrownBy(() -> importPaths(client, settings, directory.resolve("users")))
+                .hasMessageContainingAll("b.bin", "nothing was imported");
+
+        assertThat(listPairs(client, "country:", false)).containsExactly("country:DE=1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "op=remove/a.csv, op=remove, suggests removals",
+        "op=remove/a.csv, op=remove/a.csv, suggests removals",
+        "_temporary/0/a.csv, _temporary, has failed or is still running",
+        "table/.hoodie/hoodie.properties, table, superseded rows",
+        "table/_delta_log/0.json, table, superseded rows"
+    })
+    void refusesAFileWhateverPartOfItsPathTheArgumentNames(String file, String argument, String cause)
+            throws IOException {
+        writeFile(file, "user_id\n1\n".getBytes(UTF_8));
+
+        assertThatThrownBy(() ->
+                        importPaths(CLIENTS.get(IdType.INTEGER), createSettings("path"), directory.resolve(argument)))
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void readsAPartitionOfRemovalsWhoseFilesHaveAnOpColumn() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        client.update(List.of(Update.add("partition", 1, 2)));
+        writeFile("changes/op=remove/a.csv", "user_id,op\n1,remove\n".getBytes(UTF_8));
+
+        importPaths(client, createSettings("partition"), directory.resolve("changes/op=remove"));
+
+        assertThat(listPairs(client, "partition", true)).containsExactly("partition=2");
+    }
+
+    @Test
+    void directoryKeepsTheFormatOfIdLists() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.STRING);
+        writeFile("lists/a.txt", "bob\n\"ann\"\n".getBytes(UTF_8));
+        writeFile("lists/b.txt", "eve\nlee, ann\n".getBytes(UTF_8));
+
+        importPaths(
+                client,
+                new ImportSettings(ImportFormat.IDS, "list", "", TableColumns.DEFAULT, false, false, 8),
+                directory.resolve("lists"));
+
+        assertThat(listPairs(client, "list", true))
+                .containsExactly("list=\"ann\"", "list=bob", "list=eve", "list=lee, ann");
+    }
+
+    @Test
+    void emptyListWithTheNameOfAPartEmptiesItsTag() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        client.update(List.of(Update.add("job:part-time", 1)));
+        writeFile("jobs/part-time.txt", new byte[0]);
+        writeFile("jobs/full-time.txt", "1\n".getBytes(UTF_8));
+
+        importPaths(
+                client,
+                new ImportSettings(null, null, "job:", TableColumns.DEFAULT, true, true, 8),
+                directory.resolve("jobs"));
+
+        assertThat(listPairs(client, "job:", false)).containsExactly("job:full-time=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedGzipThatExpandsPast64MibImportsNothing(boolean isPipe) throws IOException {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        byte[] damaged =
+                compressBytes(("user_id,note\n" + ("1," + "x".repeat(1000) + "\n").repeat(100_000)).getBytes(UTF_8));
+        damaged[damaged.length - 8] ^= 1;
+        Path path = isPipe ? Path.of("-") : writeFile("damaged.csv.gz", damaged);
+
+        assertThatThrownBy(() -> importWithPipe(client, createSettings("damaged"), damaged, path))
+                .hasMessageContainingAll("Corrupt GZIP trailer", "nothing was imported");
+
+        assertThat(client.listTags("damaged", null, 10).tags()).isEmpty();
+    }
+
+    @Test
+    void invalidStringBundleThatExpandsPast64MibImportsNothing() throws IOException {
+        OrthantClient client = CLIENTS.get(IdType.STRING);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        BundleWriter bundle = new BundleWriter(bytes);
+        bundle.write(
+                IntStream.range(0, 4096)
+                        .mapToObj(index -> "x".repeat(250) + index)
+                        .toList(),
+                Map.of());
+        for (int index = 0; index < 80; index++) {
+            bundle.write("bundle:" + index, RoaringBitmap.bitmapOfRange(0, 4096));
+        }
+        bundle.write("bundle:invalid", RoaringBitmap.bitmapOf(4096));
+        bundle.finish();
+
+        assertThatThrownBy(() -> client.importData(ImportFormat.BUNDLE, null, false, bytes.toByteArray()))
+                .hasMessageContainingAll("the index 4096", "nothing was imported");
+
+        assertThat(client.listTags("bundle:", null, 10).tags()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "negative, scientific notation",
+        "half, scientific notation",
+        "fraction, not an integer",
+        "infinite, not an integer"
+    })
+    void refusesAFloatingPointIdThatMayBeRounded(String column, String cause) {
+        ImportSettings settings =
+                new ImportSettings(null, "rounded", "", TableColumns.parse(column, null), false, false, 8);
+
+        assertThatThrownBy(() -> importPaths(
+                        CLIENTS.get(IdType.STRING), settings, Path.of("src/test/resources/tables/floats.parquet")))
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void writesALargeFloatingPointValueInPlainDigits() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+
+        importPaths(
+                client,
+                new ImportSettings(null, null, "", TableColumns.parse(null, "income"), false, false, 8),
+                Path.of("src/test/resources/tables/floats.parquet"));
+
+        assertThat(listPairs(client, "income:", false)).containsExactly("income:20000000=1");
+    }
+
+    private static ImportSettings createSettings(String tag) {
+        return new ImportSettings(null, tag, "", TableColumns.DEFAULT, false, false, 8);
+    }
+
+    private static void importPaths(OrthantClient client, ImportSettings settings, Path... paths)
+            throws IOException, InterruptedException {
+        new BulkImport(client, settings, _ -> {}).importPaths(List.of(paths));
+    }
+
+    private static void importWithPipe(OrthantClient client, ImportSettings settings, byte[] input, Path... paths)
+            throws IOException, InterruptedException {
+        InputStream original = System.in;
+        System.setIn(new ByteArrayInputStream(input));
+        try {
+            importPaths(client, settings, paths);
+        } finally {
+            System.setIn(original);
+        }
+    }
+
+    /** Returns {@code tag=user} for each member of the tags with {@code prefix}, or of that one tag if {@code isExact}. */
+    private static Set<String> listPairs(OrthantClient client, String prefix, boolean isExact) {
+        Set<String> pairs = new TreeSet<>();
+        for (var entry : client.listTags(prefix, null, 100).tags()) {
+            if (isExact && !entry.tag().equals(prefix)) {
+                continue;
+            }
+            String expression = TagNames.quote(entry.tag());
+            Stream<?> userIds = client.getIdType() == IdType.STRING
+                    ? client.listStringUsers(expression, 100, QueryOptions.DEFAULT).userIds().stream()
+                    : Arrays.stream(client.listUsers(expression, 100, QueryOptions.DEFAULT)
+                                    .userIds())
+                            .boxed();
+            userIds.forEach(userId -> pairs.add(entry.tag() + "=" + userId));
+        }
+        return pairs;
+    }
+
+    private Path writeFile(String name, byte[] content) throws IOException {
+        Path file = directory.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.write(file, content);
+    }
+
+    private Path writeArchive(String name, List<Path> files) throws IOException {
+        Path path = directory.resolve(name);
+        try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(path))) {
+            for (Path file : files) {
+                archive.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
+                Files.copy(file, archive);
+            }
+        }
+        return path;
+    }
+
+    private static byte[] compressBytes(byte[] content) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(content);
+        }
+        return bytes.toByteArray();
+    }
+}
