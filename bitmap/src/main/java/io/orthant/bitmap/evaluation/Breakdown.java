@@ -5,6 +5,7 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
+import java.lang.ref.Reference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -93,11 +94,15 @@ final class Breakdown {
         }
         nextKeys.remove();
         Operand tag = openTags.remove();
-        return switch (tag.encoding) {
-            case TagView.BITSET -> countBitset(tag);
-            case TagView.RUNS -> countRuns(tag);
-            default -> getMaxRowCount(tag) < minCount ? getMaxRowCount(tag) : countRows(tag);
-        };
+        try {
+            return switch (tag.encoding) {
+                case TagView.BITSET -> countBitset(tag);
+                case TagView.RUNS -> countRuns(tag);
+                default -> getMaxRowCount(tag) < minCount ? getMaxRowCount(tag) : countRows(tag);
+            };
+        } finally {
+            Reference.reachabilityFence(audience);
+        }
     }
 
     /** Stops after a cold tag, so that at most one is in memory. */
@@ -123,26 +128,30 @@ final class Breakdown {
     private long countBitset(Operand tag) {
         long count = 0;
         for (int tile = audience.fromTile; tile < audience.fromTile + tag.getSize(); tile++) {
-            count += Bitsets.countIntersection(tag.getBitset(tile), audience.words, tile * Bitsets.WORDS);
+            count += Bitsets.countIntersection(tag.getBitset(tile), audience.locateTile(tile));
         }
         workspace.cost += tag.getSize() * Costs.BITSET_TILE;
         return count;
     }
 
     private long countRuns(Operand tag) {
-        long[] words = audience.words;
+        long words = audience.locateTile(0);
         long count = 0;
         for (int run = 0; run < tag.getSize(); run++) {
-            int first = Memory.getInt(tag.getElements(), 2 * run);
-            int last = Memory.getInt(tag.getElements(), 2 * run + 1);
+            int first = Math.max(audience.fromTile * Bitsets.BITS, Memory.getInt(tag.getElements(), 2 * run));
+            int last = Math.min(audience.toTile * Bitsets.BITS - 1, Memory.getInt(tag.getElements(), 2 * run + 1));
             for (int index = first >>> 6; index <= last >>> 6; index++) {
-                count += Long.bitCount(words[index]);
+                count += Long.bitCount(readWord(words, index));
             }
-            count -= Long.bitCount(words[first >>> 6] & ~(-1L << first))
-                    + Long.bitCount(words[last >>> 6] & -2L << last);
+            count -= Long.bitCount(readWord(words, first >>> 6) & ~(-1L << first))
+                    + Long.bitCount(readWord(words, last >>> 6) & -2L << last);
             workspace.cost += Costs.RUN + (last - first) / Long.SIZE;
         }
         return count;
+    }
+
+    private static long readWord(long words, int index) {
+        return Memory.getLong(words + (long) index * Long.BYTES);
     }
 
     private long countRows(Operand tag) {
@@ -155,7 +164,7 @@ final class Breakdown {
             long rows = workspace.scratch.allocate(capacity * Integer.BYTES);
             tag.requestElements(workspace.prefetcher);
             workspace.prefetcher.loadExtents();
-            count += RowLists.countMembers(rows, tag.appendRows(rows, 0), audience.words);
+            count += RowLists.countMembers(rows, tag.appendRows(rows, 0), audience.locateTile(0));
             workspace.scratch.releaseTo(position);
             workspace.cost += capacity * Costs.VALUE;
         }

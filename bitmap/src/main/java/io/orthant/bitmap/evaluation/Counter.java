@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.BitCounters;
+import io.orthant.bitmap.kernel.Bitsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -26,12 +27,14 @@ record Counter(int firstDigit, int digitCount, int overflow, long initialValue) 
         return digitCount + 1;
     }
 
-    List<Step> createResetSteps() {
-        List<Step> steps = new ArrayList<>(List.of(Step.fillRegister(overflow, 0)));
-        for (int digit = 0; digit < digitCount; digit++) {
-            steps.add(Step.fillRegister(firstDigit + digit, -(initialValue >>> digit & 1)));
-        }
-        return steps;
+    TileStep createResetStep() {
+        return (window, tile) -> {
+            Bitsets.fill(window.locateTile(overflow, tile), 0);
+            for (int digit = 0; digit < digitCount; digit++) {
+                Bitsets.fill(window.locateTile(firstDigit + digit, tile), -(initialValue >>> digit & 1));
+            }
+            window.workspace.cost += getRegisterCount() * Costs.SCRATCH_TILE;
+        };
     }
 
     /** Returns a step that runs the steps of {@code stepFactory}, which must not read this counter. */

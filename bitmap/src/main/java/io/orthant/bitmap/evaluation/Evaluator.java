@@ -2,6 +2,7 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.List;
@@ -49,17 +50,27 @@ public final class Evaluator {
 
     /** Evaluates a plan once, for any number of later breakdowns. */
     public static SlicedEvaluation<Audience> startAudience(Plan plan, RangeVersion version, IdInterval interval) {
-        Audience audience = new Audience(version);
-        return new SlicedEvaluation<>(
-                workspace -> plan.startPass(workspace, version, interval, audience::addTile), () -> audience);
+        return startAudience(plan, new Audience(version, MemoryAccount.UNLIMITED), interval);
     }
 
-    /** Computes the rows, not the IDs, that a plan selects. */
-    public static SlicedEvaluation<IdSet> startRows(Plan plan, RangeVersion version, IdInterval interval) {
-        IdSet.Builder rows = new IdSet.Builder();
+    /** Fills an empty {@code audience}. */
+    public static SlicedEvaluation<Audience> startAudience(Plan plan, Audience audience, IdInterval interval) {
         return new SlicedEvaluation<>(
-                workspace -> plan.startPass(workspace, version, interval, (words, tile) -> rows.addChunk(tile, words)),
-                rows::build);
+                workspace -> plan.startPass(workspace, audience.version, interval, audience::addTile), () -> audience);
+    }
+
+    /** Computes the encoded size of the rows that a plan selects, and keeps none of them. */
+    public static SlicedEvaluation<Long> startRowBytes(Plan plan, RangeVersion version, IdInterval interval) {
+        IdSet.Builder rows = new IdSet.Builder();
+        long[] byteCount = {0};
+        return new SlicedEvaluation<>(
+                workspace -> plan.startPass(
+                        workspace,
+                        version,
+                        interval,
+                        (words, tile) -> byteCount[0] +=
+                                rows.addChunk(tile, words).build().getByteCount()),
+                () -> byteCount[0]);
     }
 
     /** Selects the first IDs: at most {@code maxIds}, and no further chunk once they take {@code maxBytes}. */
@@ -116,7 +127,7 @@ public final class Evaluator {
 
     /** Like the other, but omits the tags with a count below {@code minCount}; most of them need not be read. */
     public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit, long minCount) {
-        Workspace workspace = Workspace.acquire();
+        Workspace workspace = Workspace.acquire(audience.account);
         try {
             return new Breakdown(
                             audience,

@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.storage.RangeVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class IdSelector {
     /** Mapping more rows to IDs would take longer than a slice. */
     private static final int MAX_INTERVAL_ROWS = 4 * Bitsets.BITS;
+
+    /** Mapping a listed row takes up to this multiple of its ID's size in the dictionary, in objects and copies. */
+    private static final int MAPPING_FACTOR = 6;
 
     private final Plan plan;
     private final RangeVersion version;
@@ -43,7 +47,11 @@ final class IdSelector {
                 return true;
             }
             workspace.releaseTo(mark);
-            IdSet selectedIds = version.getDictionary().toIds(rows.build());
+            IdSet selectedRows = rows.build();
+            RowDictionary dictionary = version.getDictionary();
+            long bytesPerListedId = dictionary.getByteCount() / Math.max(1, dictionary.getPosition());
+            workspace.reserveBytes(MAPPING_FACTOR * bytesPerListedId * dictionary.countListedRows(selectedRows));
+            IdSet selectedIds = dictionary.toIds(selectedRows);
             workspace.cost += selectedIds.getByteCount() * Costs.VALUE;
             appendIds(selectedIds);
             return nextId == null && startPass(workspace);

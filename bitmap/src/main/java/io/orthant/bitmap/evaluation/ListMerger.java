@@ -23,6 +23,17 @@ final class ListMerger {
                 : operand.isEnumerated();
     }
 
+    /** Returns the most scratch memory that an operand adds to a merged list in any window. Does not read the block. */
+    static long computeMaxBytes(Operand operand) {
+        return switch (operand.encoding) {
+            case TagView.LIST ->
+                (long) MAX_MERGED_VALUES * Math.min(operand.tileCount, Window.MAX_TILES) * Character.BYTES;
+            // Up to two rows per tile, which may all lie in one window.
+            case TagView.ROWS -> 2L * operand.tileCount * (2 * Integer.BYTES + Character.BYTES);
+            default -> 0;
+        };
+    }
+
     /** Requests the memory that {@link #mergeOperands} reads. */
     static void requestOperands(Operand[] operands, Window window) {
         for (Operand operand : operands) {

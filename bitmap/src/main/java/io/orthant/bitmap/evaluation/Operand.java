@@ -6,9 +6,11 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.ValueLists;
+import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable cursor over a set of rows in one of the encodings of {@link TagView}: a tag, a register or a merged list. */
 final class Operand {
@@ -36,8 +38,24 @@ final class Operand {
     private int toIndex;
 
     /** Returns the cost. */
-    long openTag(RangeVersion version, TagKey key) {
-        view.open(version, key);
+    long openTag(RangeVersion version, TagKey key, MemoryAccount account) {
+        view.open(version, key, account);
+        return wrapView();
+    }
+
+    /** Opens the tag of {@code owner}, which must stay open longer. Returns the cost. */
+    long shareTag(Operand owner) {
+        view.shareTag(owner.view);
+        return wrapView();
+    }
+
+    /** Returns the tag if this operand holds its only copy in memory. */
+    @Nullable
+    TagKey findOwnedKey() {
+        return view.findOwnedKey();
+    }
+
+    private long wrapView() {
         wrap(view.getEncoding(), view.getAddress(), view.getValuesAddress(), view.getTileCount());
         tailCount = view.getTailCount();
         return view.wasCold() ? Costs.COLD_LOAD : Costs.OPEN;

@@ -127,14 +127,22 @@ final class PlanCompiler {
         switch (expression) {
             case Expression.Xor xor -> compileCounter(Counter.ofParity(register), xor.operands(), register);
             case Expression.AtLeast(int threshold, List<Expression> operands)
-            when threshold > 1 -> compileCounter(Counter.ofThreshold(register, threshold), operands, register);
+            when threshold > 1 ->
+                compileCounter(Counter.ofThreshold(register, limitThreshold(threshold, operands)), operands, register);
             default -> addStep(compileIntersection(expression, register).createStep(register, false), register);
         }
     }
 
+    /** Returns the lowest threshold with the same result, since each of its binary digits takes a register. */
+    private static int limitThreshold(int threshold, List<Expression> operands) {
+        return operands.stream().anyMatch(Expression.TagMatcher.class::isInstance)
+                ? threshold
+                : Math.min(threshold, operands.size() + 1);
+    }
+
     private void compileCounter(Counter counter, List<Expression> operands, int register) {
         int freeRegister = register + counter.getRegisterCount();
-        counter.createResetSteps().forEach(step -> addStep(step, freeRegister - 1));
+        addStep(counter.createResetStep(), freeRegister - 1);
         List<TagKey> tags = new ArrayList<>();
         List<Expression.TagMatcher> matchers = new ArrayList<>();
         for (Expression operand : operands) {

@@ -14,6 +14,9 @@ final class SharedPasses implements Step.Operation {
     /** Bounds the open tags and merged lists of a pass. */
     static final int MAX_PLANS = 256;
 
+    /** A pass takes no further plan once its merged lists may need this much scratch memory. */
+    private static final long MAX_MERGED_BYTES = 24 << 20;
+
     /** Bounds the cold tags that a pass keeps in memory at once, to a few dozen. */
     private static final long MAX_OPENING_COST = 2 * Costs.SLICE;
 
@@ -68,6 +71,7 @@ final class SharedPasses implements Step.Operation {
         Window window = new Window(workspace, version, interval, firstPlan.registerCount);
         long maxCost = workspace.cost + MAX_OPENING_COST;
         List<Union[]> roots = new ArrayList<>();
+        long mergedBytes = 0;
         do {
             if (roots.size() % PREFETCHED_PLANS == 0) {
                 for (int index = nextPosition;
@@ -77,9 +81,13 @@ final class SharedPasses implements Step.Operation {
                 }
             }
             roots.add(plans.get(order[nextPosition++]).root.open(window, true));
+            for (Union union : roots.getLast()) {
+                mergedBytes += union.computeMaxMergedBytes();
+            }
         } while (nextPosition < order.length
                 && roots.size() < MAX_PLANS
                 && workspace.cost < maxCost
+                && mergedBytes < MAX_MERGED_BYTES
                 && plans.get(order[nextPosition]).preparation.isEmpty());
         workspace.prefetcher.loadExtents();
         List<Step> steps = new ArrayList<>(firstPlan.preparation);

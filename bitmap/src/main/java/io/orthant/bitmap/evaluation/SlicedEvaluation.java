@@ -1,5 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.memory.MemoryAccount;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,19 @@ public final class SlicedEvaluation<T> implements AutoCloseable {
     private Step.Operation operation = Step.Operation.FINISHED;
     private @Nullable Workspace workspace;
     private @Nullable T result;
+    private MemoryAccount account = MemoryAccount.UNLIMITED;
     private long costNanos;
     private boolean isClosed;
 
     SlicedEvaluation(Function<Workspace, Step.Operation> starter, Supplier<T> resultSupplier) {
         this.starter = starter;
         this.resultSupplier = resultSupplier;
+    }
+
+    /** Must precede the first slice. A slice throws if {@code account} refuses memory. */
+    public SlicedEvaluation<T> chargeTo(MemoryAccount account) {
+        this.account = account;
+        return this;
     }
 
     /** Returns whether the evaluation has finished. It closes itself when it finishes or throws. */
@@ -34,7 +42,7 @@ public final class SlicedEvaluation<T> implements AutoCloseable {
         boolean isPaused = false;
         try {
             if (workspace == null) {
-                workspace = Workspace.acquire();
+                workspace = Workspace.acquire(account);
                 operation = starter.apply(workspace);
             }
             while (!isPaused && operation.advance()) {

@@ -39,6 +39,14 @@ final class Union {
         }
     }
 
+    long computeMaxMergedBytes() {
+        long byteCount = 0;
+        for (int index = registerCount; index < operands.length; index++) {
+            byteCount += ListMerger.computeMaxBytes(operands[index]);
+        }
+        return byteCount;
+    }
+
     void seek(Window window) {
         for (int index = 0; index < registerCount; index++) {
             operands[index].wrap(

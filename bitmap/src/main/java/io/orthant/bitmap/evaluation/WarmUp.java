@@ -71,7 +71,9 @@ final class WarmUp {
             }
             Plan plan = plans.get(round % PLAN_COUNT);
             evaluator.countOverlaps(plans.subList(0, OVERLAP_COUNT), version, IdInterval.ALL);
-            evaluator.countTags(evaluator.materialize(plan, version, IdInterval.ALL), "", null, TAG_COUNT);
+            try (Audience audience = evaluator.materialize(plan, version, IdInterval.ALL)) {
+                evaluator.countTags(audience, "", null, TAG_COUNT);
+            }
             evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
         }
     }

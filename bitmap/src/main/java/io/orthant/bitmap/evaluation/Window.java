@@ -5,7 +5,9 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.RangeVersion;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The consecutive tiles that a pass is evaluating, and the registers that hold intermediate results for them. */
@@ -30,8 +32,11 @@ final class Window {
     private final int maxTileCount;
     private final long registers;
 
+    /** The unread parts of the interval's rows, or null if the interval contains the range. */
+    private final @Nullable Iterator<IdSet> maskParts;
+
     /** At the first tile of the next window, if {@link #hasMaskTile}. */
-    private final IdSet.@Nullable Cursor mask;
+    private IdSet.Cursor mask = IdSet.EMPTY.openCursor();
 
     private boolean hasMaskTile;
 
@@ -42,15 +47,17 @@ final class Window {
         rangeTileCount = version.getTileCount();
         maxTileCount = Math.clamp(Math.min(MAX_REGISTER_TILES / registerCount, rangeTileCount), 1, MAX_TILES);
         registerStride = (long) maxTileCount * Bitsets.BYTES + Scratch.PADDING_BYTES;
-        mask = interval.contains(version.getInterval())
+        maskParts = interval.contains(version.getInterval())
                 ? null
-                : selectRows(version, interval).openCursor();
-        hasMaskTile = mask != null && mask.next();
-        registers = mask == null && registerCount == 1 ? 0 : workspace.scratch.allocate(registerCount * registerStride);
+                : selectRows(interval).iterator();
+        advanceMask();
+        registers = maskParts == null && registerCount == 1
+                ? 0
+                : workspace.scratch.allocate(registerCount * registerStride);
     }
 
     boolean hasMask() {
-        return mask != null;
+        return maskParts != null;
     }
 
     int getTileCount() {
@@ -68,7 +75,7 @@ final class Window {
 
     /** Moves to the next tiles with rows of the interval, and returns whether there are any. */
     boolean advance() {
-        if (mask == null) {
+        if (maskParts == null) {
             fromTile = toTile;
             toTile = Math.min(rangeTileCount, fromTile + maxTileCount);
         } else {
@@ -79,14 +86,25 @@ final class Window {
                 mask.copyWords(words);
                 Memory.write(locateTile(MASK_REGISTER, toTile), words);
                 workspace.cost += Costs.BITSET_TILE;
-                hasMaskTile = mask.next();
+                advanceMask();
             }
         }
         return fromTile < toTile;
     }
 
-    private static IdSet selectRows(RangeVersion version, IdInterval interval) {
+    private void advanceMask() {
+        hasMaskTile = mask.next();
+        while (!hasMaskTile && maskParts != null && maskParts.hasNext()) {
+            mask = maskParts.next().openCursor();
+            hasMaskTile = mask.next();
+        }
+    }
+
+    private RowSet selectRows(IdInterval interval) {
+        // One part, and two copies of one bit per listed ID.
+        workspace.reserveBytes((long) Math.min(rangeTileCount, RowSet.PART_TILES) * Bitsets.BYTES
+                + 2 * version.getDictionary().getPosition() / Byte.SIZE);
         IdInterval clipped = interval.intersect(version.getInterval());
-        return clipped.isEmpty() ? IdSet.EMPTY : version.getDictionary().selectRows(clipped);
+        return clipped.isEmpty() ? RowSet.EMPTY : version.getDictionary().selectRowSet(clipped);
     }
 }

@@ -6,21 +6,30 @@ import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.SampleFilter;
 import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.ThreadCaches;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
-/** The memory and open tags of one evaluation, as stacks. Threads reuse workspaces, so that a count allocates little. */
-final class Workspace {
+/** The memory and open tags of one evaluation, as stacks. Threads reuse workspaces, so that a count allocates little. Its own reservations are a stack too. */
+final class Workspace implements MemoryAccount {
     /** A state of the stacks. */
-    record Mark(int operandCount, long scratchPosition) {}
+    record Mark(int operandCount, long scratchPosition, long reservedBytes) {}
 
-    // Enough for a shared pass of typical queries.
-    private static final int MAX_POOLED_OPERANDS = 8192;
-    private static final int MAX_POOLED_SEGMENT_BYTES = 4 << 20;
+    /** The Java heap of an operand, with its share of a union and a scan. */
+    private static final int OPERAND_BYTES = 512;
+
+    /** What remains of that in a pooled workspace. */
+    private static final int POOLED_OPERAND_BYTES = 128;
+
+    /** Enough for a shared pass of typical queries, if the heap allows. */
+    private static final long MAX_POOLED_OPERANDS = Math.min(8192, ThreadCaches.MAX_BYTES / POOLED_OPERAND_BYTES);
 
     /** One for a paused evaluation, and one for the counts between its slices. */
     private static final int MAX_POOLED_WORKSPACES = 2;
@@ -49,14 +58,22 @@ final class Workspace {
     int prefetchSink;
 
     private final List<Operand> operands = new ArrayList<>();
+
+    /** The open operands that hold the only copy of a cold tag. Later operands of that tag share it. */
+    private final Map<TagKey, Operand> coldOperands = new HashMap<>();
+
+    private MemoryAccount account = MemoryAccount.UNLIMITED;
+    private long reservedBytes;
     private int operandCount;
     private long blocks;
 
     private Workspace() {}
 
-    static Workspace acquire() {
+    static Workspace acquire(MemoryAccount account) {
         Workspace workspace = Objects.requireNonNullElseGet(POOLS.get().poll(), Workspace::new);
         workspace.cost = 0;
+        workspace.account = account;
+        workspace.scratch.setAccount(account);
         workspace.blocks = workspace.scratch.allocate(FusedPass.MAX_OPERANDS * BLOCK_STRIDE);
         return workspace;
     }
@@ -67,13 +84,28 @@ final class Workspace {
         if (operands.size() > MAX_POOLED_OPERANDS) {
             operands.clear();
         }
-        scratch.releaseAll(MAX_POOLED_SEGMENT_BYTES);
+        releaseBytes(reservedBytes);
+        account = MemoryAccount.UNLIMITED;
         bitsetUnion.reset();
         fusedPass.reset();
         ArrayDeque<Workspace> pool = POOLS.get();
-        if (pool.size() < MAX_POOLED_WORKSPACES) {
+        boolean isPooled = pool.size() < MAX_POOLED_WORKSPACES;
+        scratch.releaseAll(isPooled);
+        if (isPooled) {
             pool.push(this);
         }
+    }
+
+    @Override
+    public void reserveBytes(long byteCount) {
+        account.reserveBytes(byteCount);
+        reservedBytes += byteCount;
+    }
+
+    @Override
+    public void releaseBytes(long byteCount) {
+        account.releaseBytes(byteCount);
+        reservedBytes -= byteCount;
     }
 
     /** Returns one of {@link FusedPass#MAX_OPERANDS} spans of bitsets. All operations share them, so they stay in the CPU cache. */
@@ -82,6 +114,7 @@ final class Workspace {
     }
 
     Operand acquireOperand() {
+        reserveBytes(OPERAND_BYTES);
         if (operandCount == operands.size()) {
             operands.add(new Operand());
         }
@@ -90,25 +123,34 @@ final class Workspace {
 
     Operand openTag(RangeVersion version, TagKey key) {
         Operand operand = acquireOperand();
-        cost += operand.openTag(version, key);
+        Operand owner = coldOperands.isEmpty() ? null : coldOperands.get(key);
+        cost += owner == null ? operand.openTag(version, key, this) : operand.shareTag(owner);
+        if (operand.findOwnedKey() != null) {
+            coldOperands.put(key, operand);
+        }
         operand.requestStart(prefetcher);
         return operand;
     }
 
     Mark createMark() {
-        return new Mark(operandCount, scratch.getPosition());
+        return new Mark(operandCount, scratch.getPosition(), reservedBytes);
     }
 
     void releaseTo(Mark mark) {
         closeOperands(mark.operandCount());
         scratch.releaseTo(mark.scratchPosition());
+        releaseBytes(reservedBytes - mark.reservedBytes());
     }
 
     private void closeOperands(int keptCount) {
         // Closing a tag may free memory that was requested.
         prefetcher.reset();
         while (operandCount > keptCount) {
-            operands.get(--operandCount).close();
+            Operand operand = operands.get(--operandCount);
+            if (operand.findOwnedKey() != null) {
+                coldOperands.remove(operand.findOwnedKey());
+            }
+            operand.close();
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.orthant.bitmap.ids;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.memory.ThreadCaches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -342,8 +343,8 @@ public final class IdSet {
 
     /** Builds a set from IDs or whole chunks in ascending order. {@link #build()} resets it for reuse. */
     public static final class Builder {
-        /** Twice a part of a set of rows. */
-        private static final int MAX_POOLED_BYTES = 1 << 20;
+        /** Twice a part of a set of rows, if the heap allows. */
+        private static final long MAX_POOLED_BYTES = Math.min(1 << 20, ThreadCaches.MAX_BYTES);
 
         private static final ThreadLocal<Builder> POOL = ThreadLocal.withInitial(Builder::new);
 
@@ -374,9 +375,7 @@ public final class IdSet {
          * anything else that may borrow it.
          */
         public static Builder borrow() {
-            if (POOL.get().sink.getArray().length > MAX_POOLED_BYTES) {
-                POOL.remove();
-            }
+
             Builder builder = POOL.get();
             builder.reset();
             return builder;
@@ -484,6 +483,9 @@ public final class IdSet {
         public IdSet build() {
             IdSet set = new IdSet(finishBlocks().toByteArray(), cardinality);
             reset();
+            if (sink.getArray().length > MAX_POOLED_BYTES && equals(POOL.get())) {
+                POOL.remove();
+            }
             return set;
         }
 

@@ -110,18 +110,6 @@ public final class Bitsets {
                 ones.lanewise(VectorOperators.BIT_COUNT).add(counts).add(counts).reduceLanes(VectorOperators.ADD);
     }
 
-    public static int countIntersection(long bitset, long[] words, int offset) {
-        LongVector counts = LongVector.zero(SPECIES);
-        for (int index = 0; index < WORDS; index += SPECIES.length()) {
-            long address = (bitset & ADDRESS_MASK) + (long) index * Long.BYTES;
-            counts = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER)
-                    .and(LongVector.fromArray(SPECIES, words, offset + index))
-                    .lanewise(VectorOperators.BIT_COUNT)
-                    .add(counts);
-        }
-        return (int) counts.reduceLanes(VectorOperators.ADD);
-    }
-
     // Single bits are accessed in 32-bit words: sorted values then depend on each other half as often as with 64.
 
     /** Returns 1 if the bit of {@code value} is set, otherwise 0. */

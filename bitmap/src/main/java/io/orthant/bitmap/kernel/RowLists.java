@@ -158,11 +158,11 @@ public final class RowLists {
     }
 
     /** Returns how many rows have their bit set in {@code words}. */
-    public static int countMembers(long rows, int count, long[] words) {
+    public static int countMembers(long rows, int count, long bitset) {
         int memberCount = 0;
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
-            memberCount += (int) (words[row >>> 6] >>> row) & 1;
+            memberCount += Bitsets.getBit(bitset, row);
         }
         return memberCount;
     }

@@ -1,37 +1,48 @@
 package io.orthant.bitmap.kernel;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.NativeSegment;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A stack of native memory, for one thread at a time. It keeps the memory alive while it is reachable. */
+/** A stack of native memory, for one thread at a time. All segments but the first, which is enough for a typical query, are charged to an account. */
 public final class Scratch {
     /** The extra cache lines take the overrun of vector stores, and spread bitsets over the L1 sets. */
     public static final int PADDING_BYTES = 5 * Bitsets.ALIGNMENT;
 
-    /** Enough for a typical query. */
-    private static final int MIN_SEGMENT_BYTES = 512 << 10;
-
-    private final List<MemorySegment> segments = new ArrayList<>();
+    private final List<NativeSegment> segments = new ArrayList<>();
+    private MemoryAccount account = MemoryAccount.UNLIMITED;
 
     /** The index of the current segment, above the 32-bit offset of its first free byte. */
     private long position;
+
+    /** The stack must be new, or follow {@link #releaseAll}. */
+    public void setAccount(MemoryAccount account) {
+        this.account = account;
+    }
 
     /** Returns memory of undefined content that starts at a cache line and is followed by {@link #PADDING_BYTES}. */
     public long allocate(long byteCount) {
         int size = Math.toIntExact((byteCount + PADDING_BYTES + Bitsets.ALIGNMENT - 1) & -Bitsets.ALIGNMENT);
         while (true) {
             int index = (int) (position >>> Integer.SIZE);
-            if (index == segments.size()) {
-                long doubledSize = (long) MIN_SEGMENT_BYTES << index;
-                segments.add(Arena.ofAuto().allocate(Math.max(size, doubledSize), Bitsets.ALIGNMENT));
-            }
-            MemorySegment segment = segments.get(index);
             long offset = (int) position;
-            if (offset + size <= segment.byteSize()) {
+            if (index > 0
+                    && offset == 0
+                    && index < segments.size()
+                    && size > segments.get(index).getByteCount()) {
+                // Skipping free segments would keep one for each of a rising sequence of sizes.
+                releaseSegments(index);
+            }
+            if (index == segments.size()) {
+                long segmentBytes = NativeSegment.roundBytes(index == 0 ? 0 : size);
+                account.reserveBytes(index == 0 ? 0 : segmentBytes);
+                segments.add(NativeSegment.acquire(segmentBytes));
+            }
+            NativeSegment segment = segments.get(index);
+            if (offset + size <= segment.getByteCount()) {
                 position += size;
-                return segment.address() + offset;
+                return segment.getAddress() + offset;
             }
             position = (index + 1L) << Integer.SIZE;
         }
@@ -46,11 +57,19 @@ public final class Scratch {
         position = earlierPosition;
     }
 
-    /** Releases everything, and leaves the segments above {@code maxSegmentBytes} to the garbage collector. */
-    public void releaseAll(long maxSegmentBytes) {
+    /** Releases everything, and forgets the account. */
+    public void releaseAll(boolean keepsFirstSegment) {
         position = 0;
-        while (!segments.isEmpty() && segments.getLast().byteSize() > maxSegmentBytes) {
-            segments.removeLast();
+        releaseSegments(1);
+        account = MemoryAccount.UNLIMITED;
+        releaseSegments(keepsFirstSegment ? 1 : 0);
+    }
+
+    private void releaseSegments(int keptCount) {
+        while (segments.size() > keptCount) {
+            NativeSegment segment = segments.removeLast();
+            account.releaseBytes(segment.getByteCount());
+            segment.release();
         }
     }
 }

@@ -14,6 +14,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 
 /** Converts between a set of rows and a block, and chooses the encoding. */
 final class BlockCodec {
@@ -40,6 +41,11 @@ final class BlockCodec {
 
     /** Returns the handle of a new block. */
     static long encode(NativeHeap heap, RowSet source) {
+        return encode(heap, source, _ -> {});
+    }
+
+    /** @param reserveBytes gets the size of the block before its allocation, and may throw */
+    static long encode(NativeHeap heap, RowSet source, LongConsumer reserveBytes) {
         RowSet rows = source.cacheSinglePart();
         int count = 0;
         int tileCount = 0;
@@ -53,11 +59,13 @@ final class BlockCodec {
         int[] bounds = RunFinder.findRuns(rows, computeMaxRunCount(count, tileCount));
         if (bounds != null) {
             int runCount = bounds.length / 2;
+            reserveBytes.accept(Blocks.computeBytes(RUNS, tileCount, runCount));
             long handle = Blocks.allocate(heap, RUNS, tileCount, runCount, runCount / 8 + 8);
             Memory.write(Blocks.getAddress(handle), bounds, 0, bounds.length);
             return handle;
         }
         int encoding = chooseEncoding(count, tileCount);
+        reserveBytes.accept(Blocks.computeBytes(encoding, tileCount, encoding == BITSET ? tileCount : count));
         long handle = encoding == BITSET
                 ? allocateBitset(heap, tileCount)
                 : Blocks.allocate(heap, encoding, tileCount, count, 0);

@@ -1,6 +1,8 @@
 package io.orthant.bitmap.storage;
 
+import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.RowSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ public final class TagView implements AutoCloseable {
     /** Sorted pairs of 32-bit rows, the first and last of each run. Never has a tail. */
     public static final int RUNS = Blocks.RUNS;
 
+    /** The Java heap that decoding a cold tag takes for each tile of one part. */
+    private static final long LOAD_BYTES_PER_TILE = 6 * Blocks.TILE_BYTES;
+
     private long entry;
     private long handle = EMPTY;
     private int tailCount;
@@ -31,6 +36,8 @@ public final class TagView implements AutoCloseable {
     /** Not null if this view holds the only reference to its block. */
     private @Nullable NativeHeap owningHeap;
 
+    private @Nullable TagKey ownedKey;
+
     /**
      * Returns whether the tag exists; if not, it reads as empty. A cold tag is loaded, and stays resident if the budget
      * allows.
@@ -38,6 +45,11 @@ public final class TagView implements AutoCloseable {
      * @throws UnreadableTagException if loading fails
      */
     public boolean open(RangeVersion version, TagKey key) {
+        return open(version, key, MemoryAccount.UNLIMITED);
+    }
+
+    /** Like the other. The bytes of a cold tag that does not stay resident remain reserved in {@code account}, for the caller to release. */
+    public boolean open(RangeVersion version, TagKey key, MemoryAccount account) {
         close();
         RangeContent content = version.getContent();
         entry = content.directory.findEntry(key);
@@ -46,10 +58,24 @@ public final class TagView implements AutoCloseable {
         if (found == Blocks.ABSENT) {
             return false;
         }
-        handle = wasCold ? loadTag(content, key) : found;
+        handle = wasCold ? loadTag(content, key, account) : found;
         tailCount = Entries.getTailCount(entry);
         Entries.setAccessed(entry, true);
         return true;
+    }
+
+    /** Opens the tag of {@code owner}, which must stay open longer. */
+    public void shareTag(TagView owner) {
+        close();
+        entry = owner.entry;
+        handle = owner.handle;
+        tailCount = owner.tailCount;
+        wasCold = false;
+    }
+
+    /** Returns the tag if it is cold and this view holds its only copy. */
+    public @Nullable TagKey findOwnedKey() {
+        return ownedKey;
     }
 
     @Override
@@ -57,6 +83,7 @@ public final class TagView implements AutoCloseable {
         if (owningHeap != null) {
             Blocks.release(owningHeap, handle);
             owningHeap = null;
+            ownedKey = null;
         }
         handle = EMPTY;
         tailCount = 0;
@@ -107,10 +134,17 @@ public final class TagView implements AutoCloseable {
         return Entries.getTailRow(entry, index);
     }
 
-    private long loadTag(RangeContent content, TagKey key) {
-        long loaded = BlockCodec.encode(content.heap, content.readRows(key));
-        if (!content.heap.hasRoom() || !Entries.tryInstallHandle(entry, loaded)) {
+    private long loadTag(RangeContent content, TagKey key, MemoryAccount account) {
+        long decodingBytes =
+                LOAD_BYTES_PER_TILE * Math.min(RowSet.PART_TILES, content.dictionary.getRowCount() / Blocks.TILE_ROWS);
+        account.reserveBytes(decodingBytes);
+        long loaded = BlockCodec.encode(content.heap, content.readRows(key), account::reserveBytes);
+        account.releaseBytes(decodingBytes);
+        if (content.heap.hasRoom() && Entries.tryInstallHandle(entry, loaded)) {
+            account.releaseBytes(Blocks.getByteCount(loaded));
+        } else {
             owningHeap = content.heap;
+            ownedKey = key;
         }
         return loaded;
     }

@@ -317,10 +317,13 @@ class EvaluatorTest {
         assertThat(page.nextId()).isEqualTo(count < expected.length ? expected[count] : null);
         long maxCount = Math.min(maxIds, expected.length);
         assertThat((long) count).isBetween(page.ids().getByteCount() < maxBytes ? maxCount : 1, maxCount);
-        assertThat(Evaluator.startRows(plan, range.store.getVersion(), interval)
-                        .finish()
-                        .getCardinality())
-                .isEqualTo(expected.length);
+        assertThat(Evaluator.startRowBytes(plan, range.store.getVersion(), interval)
+                        .finish())
+                .isEqualTo(range.store
+                        .getVersion()
+                        .getDictionary()
+                        .findRows(IdSet.of(expected))
+                        .getByteCount());
     }
 
     private static long countIntersection(BitSet left, BitSet right) {

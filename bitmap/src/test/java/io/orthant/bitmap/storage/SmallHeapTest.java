@@ -3,6 +3,10 @@ package io.orthant.bitmap.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Audience;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
@@ -13,19 +17,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Data whose decoded form is many times its stored size. Each scenario runs in a JVM with a heap of 64 MiB. */
+/** Data and queries whose decoded form is many times their size. Each scenario runs in a JVM with a heap of 64 MiB. */
 class SmallHeapTest {
     enum Scenario {
         MANY_EDITS_OF_ONE_TAG,
         RANDOM_NINE_DIGIT_IDS,
         SPARSE_FIRST_TAG,
-        CONSECUTIVE_IDS
+        CONSECUTIVE_IDS,
+        THRESHOLDS_ON_MANY_THREADS,
+        BREAKDOWN_OF_DENSE_RANGE
     }
 
     @ParameterizedTest
@@ -48,13 +57,15 @@ class SmallHeapTest {
         assertThat(process.waitFor()).as(Files.readString(log)).isZero();
     }
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws Exception {
         RangeStore store = RangeStore.create(new NativeHeap(Long.MAX_VALUE), IdInterval.ALL);
         switch (Scenario.valueOf(arguments[0])) {
             case MANY_EDITS_OF_ONE_TAG -> checkManyEdits(store);
             case RANDOM_NINE_DIGIT_IDS -> checkRandomIds(store);
             case SPARSE_FIRST_TAG -> checkSparseFirstTag(store);
             case CONSECUTIVE_IDS -> checkConsecutiveIds(store);
+            case THRESHOLDS_ON_MANY_THREADS -> checkThresholds(store);
+            case BREAKDOWN_OF_DENSE_RANGE -> checkBreakdown(store);
         }
     }
 
@@ -118,6 +129,35 @@ class SmallHeapTest {
         }
         assertThat(store.getVersion().getDictionary().getByteCount()).isZero();
         assertThat(Stores.count(store.getVersion(), "t")).isEqualTo((long) chunkCount * IdSet.CHUNK_SIZE);
+    }
+
+    /** The threads stay alive, with whatever they pool. */
+    private static void checkThresholds(RangeStore store) throws Exception {
+        addFullChunks(store, 64);
+        try (ExecutorService threads = Executors.newFixedThreadPool(32)) {
+            for (int index = 0; index < 32; index++) {
+                assertThat(threads.submit(() -> Stores.count(store.getVersion(), "AT_LEAST(2, t, t, u)"))
+                                .get())
+                        .isEqualTo(64L * IdSet.CHUNK_SIZE);
+            }
+        }
+    }
+
+    private static void checkBreakdown(RangeStore store) {
+        addFullChunks(store, 9_000);
+        Evaluator evaluator = Evaluator.getForCurrentThread();
+        Audience audience =
+                evaluator.materialize(Plan.compile(ExpressionParser.parse("ALL")), store.getVersion(), IdInterval.ALL);
+        assertThat(evaluator.countTags(audience, List.of("t"))).containsExactly(9_000L * IdSet.CHUNK_SIZE);
+    }
+
+    private static void addFullChunks(RangeStore store, int chunkCount) {
+        for (int firstChunk = 0; firstChunk < chunkCount; firstChunk += 1_000) {
+            IdSet.Builder ids = new IdSet.Builder();
+            LongStream.range(firstChunk, Math.min(chunkCount, firstChunk + 1_000))
+                    .forEach(ids::addFullChunk);
+            applyUpdate(store, Kind.ADD, ids.build());
+        }
     }
 
     private static void checkRenumbering(RangeStore store) throws IOException {

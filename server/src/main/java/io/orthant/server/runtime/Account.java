@@ -26,6 +26,11 @@ public final class Account extends RoundRobin.Member implements Executor {
         this.clientId = clientId;
     }
 
+    /** Returns an empty reservation for one task of this account. */
+    public TaskMemory.Reservation createReservation() {
+        return scheduler.getTaskMemory(priority).createReservation(clientId);
+    }
+
     public void submitTask(Scheduler.Task task) {
         scheduler.submitSlice(new Slice(this, Slice.Kind.FIRST, task));
     }

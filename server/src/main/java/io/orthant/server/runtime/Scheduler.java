@@ -28,6 +28,11 @@ public final class Scheduler {
     public interface Task {
         /** Works for about 1 ms, and returns whether the task has ended. */
         boolean runSlice();
+
+        /** Returns the reservation whose grant the next slice must wait for, if any. The task counts as started meanwhile. */
+        default TaskMemory.@Nullable Reservation findAwaitedMemory() {
+            return null;
+        }
     }
 
     /** The threads and clocks, which the simulator substitutes. */
@@ -68,6 +73,7 @@ public final class Scheduler {
     private static final class WorkClass {
         final Priority priority;
         final ClassQueue queue;
+        final TaskMemory memory;
         final @Nullable CpuBudget budget;
         final Map<Long, Account> sharedAccounts = new HashMap<>();
         int runningCount;
@@ -78,7 +84,8 @@ public final class Scheduler {
         long waitNanos;
         long chargedNanos;
 
-        WorkClass(Priority priority, ClassQueue queue, @Nullable CpuBudget budget) {
+        WorkClass(Priority priority, ClassQueue queue, TaskMemory memory, @Nullable CpuBudget budget) {
+            this.memory = memory;
             this.budget = budget;
             this.priority = priority;
             this.queue = queue;
@@ -112,7 +119,11 @@ public final class Scheduler {
                 case BACKGROUND -> new CpuBudget(coreCount, MIN_BACKGROUND_SHARE, ownLoad, now);
                 default -> null;
             };
-            classes.add(new WorkClass(priority, new ClassQueue(priority.getWorkerCount(coreCount), heapBytes), budget));
+            classes.add(new WorkClass(
+                    priority,
+                    new ClassQueue(priority.getWorkerCount(coreCount), heapBytes),
+                    new TaskMemory(heapBytes),
+                    budget));
             registerMetrics(classes.getLast(), metrics);
         }
     }
@@ -153,8 +164,12 @@ public final class Scheduler {
         dispatchSlices(slice.account.priority, false);
     }
 
-    /** {@code next} continues the task, or is null if that has ended. The caller must call {@link #dispatchSlices} next. */
-    synchronized void finishSlice(Slice slice, @Nullable Slice next, boolean releasesWorker) {
+    TaskMemory getTaskMemory(Priority priority) {
+        return getWorkClass(priority).memory;
+    }
+
+    /** {@code next} continues the task, or is null if that has ended or waits. The caller must call {@link #dispatchSlices} next. */
+    synchronized void finishSlice(Slice slice, @Nullable Slice next, boolean hasTaskEnded, boolean releasesWorker) {
         WorkClass workClass = getWorkClass(slice.account.priority);
         if (next != null) {
             enqueueSlice(next);
@@ -162,7 +177,7 @@ public final class Scheduler {
         slice.costNanos = Math.max(MIN_COST_NANOS, slice.costNanos);
 
         workClass.chargedNanos += slice.costNanos;
-        workClass.queue.finishSlice(slice, next == null, releasesWorker);
+        workClass.queue.finishSlice(slice, hasTaskEnded, releasesWorker);
         long now = platform.getNanoTime();
         if (workClass.budget != null) {
             workClass.budget.chargeTime(slice.account.clientId, slice.costNanos, workClass.getPendingNanos(), now);
@@ -272,6 +287,10 @@ public final class Scheduler {
                         NANOSECONDS)
                 .tags(tags)
                 .register(metrics);
+        if (workClass.priority == Priority.INTERACTIVE || workClass.priority == Priority.BULK) {
+            metrics.gauge("orthant.read.memory.bytes", tags, workClass.memory, TaskMemory::getGrantedBytes);
+            metrics.gauge("orthant.read.memory.waiting.tasks", tags, workClass.memory, TaskMemory::getWaitingCount);
+        }
         if (workClass.priority == Priority.BULK) {
             metrics.gauge("orthant.bulk.limit.cores", Objects.requireNonNull(workClass.budget), this::getCoreLimit);
         }

@@ -67,7 +67,12 @@ public final class SlicedThread {
         } finally {
             CURRENT.set(null);
             Slice ended = endSlice();
-            scheduler.finishSlice(ended, hasEnded ? null : new Slice(ended.account, Slice.Kind.LATER, task), isWorker);
+            Slice later = hasEnded ? null : new Slice(ended.account, Slice.Kind.LATER, task);
+            TaskMemory.Reservation awaited = hasEnded ? null : task.findAwaitedMemory();
+            scheduler.finishSlice(ended, awaited == null ? later : null, hasEnded, isWorker);
+            if (later != null && awaited != null) {
+                awaited.awaitGrant(() -> scheduler.submitSlice(later));
+            }
             next = scheduler.dispatchSlices(ended.account.priority, isWorker && !hasThrown);
         }
         return next;
@@ -79,7 +84,7 @@ public final class SlicedThread {
         if (previous == null) {
             scheduler.submitSlice(next);
         } else {
-            scheduler.finishSlice(previous, next, false);
+            scheduler.finishSlice(previous, next, false, false);
             scheduler.dispatchSlices(account.priority, false);
         }
         turn.join();

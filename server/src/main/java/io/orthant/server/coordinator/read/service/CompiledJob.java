@@ -11,6 +11,13 @@ import java.util.List;
 
 /** A job with a plan for each expression, and all that it reads. Immutable. */
 record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean readsKnownUsers) {
+    /** The Java heap of an expression's tree, plan and operands, for one with names of a single character. */
+    private static final long BYTES_PER_CHARACTER = 64;
+
+    static long estimateBytes(String expression) {
+        return BYTES_PER_CHARACTER * expression.length();
+    }
+
     /** The coordinator has validated the expressions. */
     static CompiledJob compile(Job job) {
         List<Expression> expressions = job.kind() == Job.Kind.SUGGEST_TAGS || job.kind() == Job.Kind.READ_IDLE_TIMES

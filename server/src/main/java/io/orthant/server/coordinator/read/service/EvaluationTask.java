@@ -1,28 +1,53 @@
 package io.orthant.server.coordinator.read.service;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.SlicedEvaluation;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.MemoryUnavailableException;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.server.runtime.Scheduler;
+import io.orthant.server.runtime.TaskMemory;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A sequence of steps on one range. It runs one slice at a time, and ends early once its request is abandoned. */
+/** A sequence of steps on one range. It runs one slice at a time, and ends early once its request is abandoned. If its memory cannot grow, it discards its steps and starts them again with a larger grant. */
 abstract class EvaluationTask implements Scheduler.Task {
     /** Each call runs one slice, and returns whether the step has finished. */
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>(2);
 
     private final ArrayDeque<Runnable> cleanupActions = new ArrayDeque<>(2);
     private final MeterRegistry metrics;
+    private final TaskMemory.Reservation memory;
     private boolean isStarted;
+    private boolean hasFirstSteps;
 
-    EvaluationTask(MeterRegistry metrics) {
+    /** The cleanup actions of {@link #startTask}, which outlast a restart. */
+    private int keptCleanupCount;
+
+    EvaluationTask(MeterRegistry metrics, TaskMemory.Reservation memory) {
         this.metrics = metrics;
+        this.memory = memory;
     }
 
-    /** Adds the first steps. It is called once, on a worker, also if the task is abandoned. */
+    /** Takes what all attempts share, and adds no step. It is called once, on a worker, also if the task is abandoned. */
     abstract void startTask();
+
+    /** Begins an attempt, which must discard the results of earlier ones. */
+    abstract void addFirstSteps();
+
+    final MemoryAccount getMemory() {
+        return memory;
+    }
+
+    /** Compiles a validated expression, whose plan stays charged until the attempt ends. */
+    final Plan compilePlan(String expression) {
+        memory.reserveBytes(CompiledJob.estimateBytes(expression));
+        return Plan.compile(ExpressionParser.parse(expression));
+    }
 
     /** Returns whether the request is cancelled or past its deadline. */
     abstract boolean isAbandoned();
@@ -32,6 +57,7 @@ abstract class EvaluationTask implements Scheduler.Task {
 
     /** Appends an evaluation. {@code resultConsumer} runs in its last slice, and may add steps. */
     final <T> void addStep(SlicedEvaluation<T> evaluation, Consumer<T> resultConsumer) {
+        evaluation.chargeTo(memory);
         Runnable closeAction = evaluation::close;
         addCleanup(closeAction);
         steps.add(() -> {
@@ -53,7 +79,7 @@ abstract class EvaluationTask implements Scheduler.Task {
         });
     }
 
-    /** Runs {@code action} when the task ends, before those that were added earlier. */
+    /** Runs {@code action} when the attempt ends (the task, if {@link #startTask} adds it), before those that were added earlier. */
     final void addCleanup(Runnable action) {
         cleanupActions.push(action);
     }
@@ -65,10 +91,15 @@ abstract class EvaluationTask implements Scheduler.Task {
             if (!isStarted) {
                 isStarted = true;
                 startTask();
+                keptCleanupCount = cleanupActions.size();
             }
             if (isAbandoned()) {
                 metrics.counter("orthant.read.abandoned.evaluations").increment();
             } else {
+                if (!hasFirstSteps) {
+                    hasFirstSteps = true;
+                    addFirstSteps();
+                }
                 if (!steps.isEmpty() && steps.element().getAsBoolean()) {
                     steps.remove();
                 }
@@ -77,11 +108,28 @@ abstract class EvaluationTask implements Scheduler.Task {
                 }
                 isComplete = true;
             }
+        } catch (MemoryUnavailableException e) {
+            endAttempt(keptCleanupCount);
+            return false;
         } catch (UnreadableTagException e) {
             // The replica is being rebuilt, and the coordinator asks another one.
         }
-        cleanupActions.forEach(Runnable::run);
+        endAttempt(0);
         finishTask(isComplete);
         return true;
+    }
+
+    @Override
+    public final TaskMemory.@Nullable Reservation findAwaitedMemory() {
+        return memory.needsGrant() ? memory : null;
+    }
+
+    private void endAttempt(int remainingCleanupCount) {
+        while (cleanupActions.size() > remainingCleanupCount) {
+            cleanupActions.pop().run();
+        }
+        steps.clear();
+        hasFirstSteps = false;
+        memory.releaseAll();
     }
 }

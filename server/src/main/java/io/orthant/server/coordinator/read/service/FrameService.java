@@ -138,7 +138,8 @@ public final class FrameService {
             return;
         }
         slot.work().getAccount().execute(() -> {
-            ReadView pinned = slot.work().compileJobs().createPinnedView(source);
+            ReadView pinned = slot.work().retainJobs().createPinnedView(source);
+            slot.work().releaseJobs();
             environment.loop().execute(() -> pinView(frame, slot, replica, pinned));
         });
     }

@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.TaskMemory;
 import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,10 @@ final class FrameWork {
     private final Consumer<List<Evaluation>> callback;
     private final @Nullable Evaluation[] evaluations;
     private final AtomicInteger pendingCount;
+    private final long compiledBytes;
     private @Nullable CompiledJobs compiledJobs;
+    private int retainCount;
+    private boolean wasCompiled;
 
     FrameWork(
             Request.Frame frame,
@@ -51,6 +55,13 @@ final class FrameWork {
         this.planCache = planCache;
         this.callback = callback;
         jobs = frame.jobs();
+        long byteCount = 0;
+        for (Job job : jobs) {
+            for (String argument : job.arguments()) {
+                byteCount += CompiledJob.estimateBytes(argument);
+            }
+        }
+        compiledBytes = byteCount;
         evaluations = new Evaluation[rangeCount];
         pendingCount = new AtomicInteger(rangeCount);
     }
@@ -71,13 +82,28 @@ final class FrameWork {
         return jobs.size();
     }
 
-    /** The first worker compiles for all, which keeps parsing off the event loop. */
-    synchronized CompiledJobs compileJobs() {
-        if (compiledJobs == null) {
+    long getCompiledBytes() {
+        return compiledBytes;
+    }
+
+    /** The first worker compiles for all, which keeps parsing off the event loop. The caller must call {@link #releaseJobs}. */
+    synchronized CompiledJobs retainJobs() {
+        if (!wasCompiled) {
+            wasCompiled = true;
             endStage(Stage.WORKER_QUEUE);
+        }
+        if (compiledJobs == null) {
             compiledJobs = new CompiledJobs(jobs, planCache);
         }
+        retainCount++;
         return compiledJobs;
+    }
+
+    /** Large plans are compiled again, so that they take no memory while no task has reserved it. */
+    synchronized void releaseJobs() {
+        if (--retainCount == 0 && compiledBytes > TaskMemory.EXEMPT_BYTES) {
+            compiledJobs = null;
+        }
     }
 
     private void finish() {

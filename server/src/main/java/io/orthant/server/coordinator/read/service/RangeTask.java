@@ -11,6 +11,7 @@ import io.orthant.server.replica.ViewLease;
 import io.orthant.server.runtime.SlicedThread;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +33,7 @@ final class RangeTask extends EvaluationTask {
     private final IdInterval interval;
     private final List<FrameWork.Slot> slots = new ArrayList<>(2);
     private final Map<FrameWork.Slot, Evaluation> evaluations = new HashMap<>();
-    private final List<Plan> plans = new ArrayList<>();
+    private @Nullable ViewLease lease;
     private long sliceStartNanos;
     private long earlierSliceNanos;
     private int jobCount;
@@ -49,7 +50,7 @@ final class RangeTask extends EvaluationTask {
             ReadView view,
             ViewSource source,
             IdInterval interval) {
-        super(metrics);
+        super(metrics, slot.work().getAccount().createReservation());
         this.source = source;
         this.load = load;
         this.replica = replica;
@@ -91,37 +92,50 @@ final class RangeTask extends EvaluationTask {
 
     @Override
     void startTask() {
-        ViewLease lease = takeSource().leaseView();
-        if (lease == null) {
-            return;
-        }
-        addCleanup(lease::close);
-        List<FrameWork.Slot> liveSlots = new ArrayList<>(slots.size());
-        for (FrameWork.Slot slot : slots) {
-            if (!slot.work().isAbandoned()) {
-                liveSlots.add(slot);
-                plans.addAll(slot.work().compileJobs().getCountPlans());
-            }
-        }
-        if (plans.isEmpty()) {
-            startEvaluations(liveSlots, lease.getView(), new long[0]);
-        } else {
-            addStep(
-                    Evaluator.startCounts(plans, lease.getView().data(), interval),
-                    counts -> startEvaluations(liveSlots, lease.getView(), counts));
+        lease = takeSource().leaseView();
+        if (lease != null) {
+            addCleanup(lease::close);
         }
     }
 
-    private void startEvaluations(List<FrameWork.Slot> liveSlots, ReadView leasedView, long[] counts) {
-        load.simulatePass(plans.size());
+    @Override
+    void addFirstSteps() {
+        evaluations.clear();
+        if (lease == null) {
+            return;
+        }
+        ReadView leasedView = lease.getView();
+        Map<FrameWork.Slot, CompiledJobs> liveJobs = new LinkedHashMap<>();
+        List<Plan> plans = new ArrayList<>();
+        for (FrameWork.Slot slot : slots) {
+            if (!slot.work().isAbandoned()) {
+                getMemory().reserveBytes(slot.work().getCompiledBytes());
+                CompiledJobs jobs = slot.work().retainJobs();
+                addCleanup(slot.work()::releaseJobs);
+                liveJobs.put(slot, jobs);
+                plans.addAll(jobs.getCountPlans());
+            }
+        }
+        if (plans.isEmpty()) {
+            startEvaluations(liveJobs, leasedView, new long[0]);
+        } else {
+            addStep(
+                    Evaluator.startCounts(plans, leasedView.data(), interval),
+                    counts -> startEvaluations(liveJobs, leasedView, counts));
+        }
+    }
+
+    private void startEvaluations(Map<FrameWork.Slot, CompiledJobs> liveJobs, ReadView leasedView, long[] counts) {
+        load.simulatePass(counts.length);
         long elapsedNanos = earlierSliceNanos + load.getNanoTime() - sliceStartNanos;
-        load.recordPass(elapsedNanos, plans.size());
-        long costPerPlanNanos = elapsedNanos / load.getWorkerCount() / Math.max(1, plans.size());
+        load.recordPass(elapsedNanos, counts.length);
+        long costPerPlanNanos = elapsedNanos / load.getWorkerCount() / Math.max(1, counts.length);
         int countOffset = 0;
-        for (FrameWork.Slot slot : liveSlots) {
-            CompiledJobs jobs = slot.work().compileJobs();
+        for (Map.Entry<FrameWork.Slot, CompiledJobs> entry : liveJobs.entrySet()) {
+            CompiledJobs jobs = entry.getValue();
             evaluations.put(
-                    slot, jobs.startEvaluation(this, leasedView, interval, counts, countOffset, costPerPlanNanos));
+                    entry.getKey(),
+                    jobs.startEvaluation(this, leasedView, interval, counts, countOffset, costPerPlanNanos));
             countOffset += jobs.getCountPlans().size();
         }
     }

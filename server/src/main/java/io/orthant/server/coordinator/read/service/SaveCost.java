@@ -43,7 +43,6 @@ public final class SaveCost {
     static void estimateHeapBytes(
             EvaluationTask task, Plan plan, RangeVersion version, IdInterval interval, LongConsumer listener) {
         task.addStep(
-                Evaluator.startRows(plan, version, interval),
-                rows -> listener.accept((long) COPY_COUNT * rows.getByteCount()));
+                Evaluator.startRowBytes(plan, version, interval), byteCount -> listener.accept(COPY_COUNT * byteCount));
     }
 }

@@ -4,12 +4,12 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.Selection;
-import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
+import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.SlicedThread;
@@ -38,33 +38,35 @@ public final class SelectService {
             return;
         }
         version.retain();
-        scheduler
-                .createAccount(Workers.Priority.BULK, request.clientId())
-                .submitTask(new EvaluationTask(environment.metrics()) {
-                    private Response response = new Response.Refusal();
+        Account account = scheduler.createAccount(Workers.Priority.BULK, request.clientId());
+        account.submitTask(new EvaluationTask(environment.metrics(), account.createReservation()) {
+            private Response response = new Response.Refusal();
 
-                    @Override
-                    void startTask() {
-                        addCleanup(version::release);
-                        Plan plan = Plan.compile(ExpressionParser.parse(request.expression()));
-                        IdInterval interval = new IdInterval(
-                                request.fromId(), request.version().interval().lastId());
-                        addStep(
-                                Evaluator.startSelection(
-                                        plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES),
-                                selection -> response = encodeBlock(request, selection));
-                    }
+            @Override
+            void startTask() {
+                addCleanup(version::release);
+            }
 
-                    @Override
-                    boolean isAbandoned() {
-                        return call.isAbandoned();
-                    }
+            @Override
+            void addFirstSteps() {
+                Plan plan = compilePlan(request.expression());
+                IdInterval interval = new IdInterval(
+                        request.fromId(), request.version().interval().lastId());
+                addStep(
+                        Evaluator.startSelection(plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES),
+                        selection -> response = encodeBlock(request, selection));
+            }
 
-                    @Override
-                    void finishTask(boolean isComplete) {
-                        environment.loop().execute(() -> call.respond(response));
-                    }
-                });
+            @Override
+            boolean isAbandoned() {
+                return call.isAbandoned();
+            }
+
+            @Override
+            void finishTask(boolean isComplete) {
+                environment.loop().execute(() -> call.respond(response));
+            }
+        });
     }
 
     private static Response encodeBlock(Request.SelectIds request, Selection selection) {

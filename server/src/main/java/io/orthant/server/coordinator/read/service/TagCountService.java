@@ -28,7 +28,7 @@ public final class TagCountService {
     /** One client gets two of them. */
     private static final int MAX_WIDE_EVALUATIONS = 3;
 
-    /** A query for at most this many tags needs little memory, and does not queue behind wide ones. */
+    /** A query for at most this many tags has a small result, and does not queue behind wide ones. */
     public static final int MAX_NARROW_TAG_COUNT = 2_048;
 
     private final Environment environment;
@@ -125,6 +125,7 @@ public final class TagCountService {
                 activeRangeCount++;
                 account.submitTask(new TagCountTask(
                         environment.metrics(),
+                        account.createReservation(),
                         query,
                         version.retain(),
                         key.interval(),

@@ -6,10 +6,10 @@ import io.orthant.bitmap.evaluation.Audience;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.TagCounts;
-import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.runtime.TaskMemory;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,18 +22,19 @@ final class TagCountTask extends EvaluationTask {
     private final IdInterval interval;
     private final BooleanSupplier isAbandoned;
     private final Consumer<Response.@Nullable TagTotals> callback;
-    private final TagTotalsBuilder builder = new TagTotalsBuilder();
+    private TagTotalsBuilder builder = new TagTotalsBuilder();
     private long audienceSize;
 
     /** Takes over a reference to {@code version}. {@code callback} runs on a worker, with null if the task ends early. */
     TagCountTask(
             MeterRegistry metrics,
+            TaskMemory.Reservation memory,
             Request.TagQuery query,
             RangeVersion version,
             IdInterval interval,
             BooleanSupplier isAbandoned,
             Consumer<Response.@Nullable TagTotals> callback) {
-        super(metrics);
+        super(metrics, memory);
         this.query = query;
         this.version = version;
         this.interval = interval;
@@ -44,8 +45,15 @@ final class TagCountTask extends EvaluationTask {
     @Override
     void startTask() {
         addCleanup(version::release);
-        Plan plan = Plan.compile(ExpressionParser.parse(query.expression()));
-        addStep(Evaluator.startAudience(plan, version, interval), audience -> {
+    }
+
+    @Override
+    void addFirstSteps() {
+        builder = new TagTotalsBuilder();
+        Plan plan = compilePlan(query.expression());
+        Audience audience = new Audience(version, getMemory());
+        addCleanup(audience::close);
+        addStep(Evaluator.startAudience(plan, audience, interval), _ -> {
             audienceSize = audience.getCardinality();
             List<String> tags = query.tags();
             if (tags == null) {
