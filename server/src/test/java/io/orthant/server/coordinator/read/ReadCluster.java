@@ -47,7 +47,7 @@ final class ReadCluster {
     static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(100);
     static final ReadOptions EVERYWHERE = new ReadOptions(IdInterval.ALL, false, 5_000);
 
-    private static final RecordCodec CODEC = new RecordCodec(
+    private static final RecordCodec CODEC = RecordCodec.createExtensible(
             Stream.of(ReplicaMessages.TYPES, PlacementMessages.TYPES, WriteMessages.TYPES, ReadMessages.TYPES)
                     .flatMap(List::stream)
                     .toList());
