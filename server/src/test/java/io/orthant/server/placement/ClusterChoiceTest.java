@@ -15,7 +15,8 @@ class ClusterChoiceTest {
     void eraseMachine() {
         cluster.await(cluster.getAdmin().updateMetadata("cluster", () -> "old", TIMEOUT));
         eraseNode("n3");
-        cluster.runFor(5);
+        // Its replicas are rebuilt, so that the old cluster keeps a controller if n2 leaves too.
+        cluster.runFor(45);
     }
 
     @Test
