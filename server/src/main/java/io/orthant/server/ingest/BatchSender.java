@@ -6,6 +6,7 @@ import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.replica.ImportLanes;
 import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * so they overlap only if they commute: all add, or all remove. One thread at a time may call it.
  */
 final class BatchSender {
-    /** Hides the fsync of a batch behind the transfer and application of the others. */
-    private static final int MAX_IN_FLIGHT_COUNT = 16;
+    private static final int MAX_IN_FLIGHT_COUNT = ImportLanes.LANE_COUNT;
 
     /** Fits the memory of one import, with the parts that the batches are cut into. */
     private static final int MAX_IN_FLIGHT_BYTES = 6 << 20;
@@ -31,7 +31,7 @@ final class BatchSender {
 
     /** Makes the updates of one batch durable. */
     interface BatchWriter {
-        CompletableFuture<Void> writeBatch(UpdateBatch updates, WriteOptions options);
+        CompletableFuture<Void> writeBatch(UpdateBatch updates, long batchIndex);
     }
 
     /** The node that receives an import is charged for all replicas, which apply its batches without a limit. */
@@ -63,7 +63,7 @@ final class BatchSender {
     }
 
     void sendBatch(ImportBatch batch) {
-        sendBatch(batch, writes::update);
+        sendBatch(batch, (updates, batchIndex) -> writes.importBatch(updates, batchIndex, options.write()));
     }
 
     void sendBatch(ImportBatch batch, BatchWriter writer) {
@@ -74,14 +74,13 @@ final class BatchSender {
             awaitOldestBatch();
         }
         account.awaitTurn(REPLICA_COUNT * batch.estimateCostNanos()).join();
-        WriteOptions write = createWriteOptions(sentCount++);
         pendingBatches.add(new Pending(
                 batch,
                 submitBatch(
                         batch,
                         writer,
-                        write,
-                        loop.getNanoTime() + write.timeout().toNanos())));
+                        sentCount++,
+                        loop.getNanoTime() + options.write().timeout().toNanos())));
     }
 
     /** Waits until every batch is durable, and returns the number of pairs in all of them. */
@@ -148,32 +147,25 @@ final class BatchSender {
         durablePosition = oldest.batch().endPosition();
     }
 
-    /**
-     * A producer has one request in flight per range, so the batches in flight take turns among a few. Equal input gives equal
-     * batches, so a later attempt passes each earlier sequence in every range where that could still apply.
-     */
-    WriteOptions createWriteOptions(long batchIndex) {
-        WriteOptions write = options.write();
-        return write.producerId() == null
-                ? write
-                : new WriteOptions(
-                        write.producerId() + "/import-" + batchIndex % MAX_IN_FLIGHT_COUNT,
-                        (write.sequence() << Integer.SIZE) + batchIndex,
-                        write.timeout());
+    WriteOptions getWriteOptions() {
+        return options.write();
     }
 
-    /** Fails once the client has disconnected: it may have repeated the import, and this copy would undo later writes. */
+    /**
+     * Fails once the client has disconnected: it may have repeated the import, and this copy would undo later writes. Also fails
+     * once its token is revoked.
+     */
     CompletableFuture<Void> checkConnection() {
         return options.isAbandoned().getAsBoolean()
                 ? CompletableFuture.failedFuture(new OrthantException(ErrorCode.TRANSPORT, "the client disconnected"))
-                : CompletableFuture.allOf();
+                : CompletableFuture.allOf().thenRun(options.revocationCheck());
     }
 
     /** Repeats a batch that was refused as a whole; the coordinator retries everything else itself. */
     private CompletableFuture<Void> submitBatch(
-            ImportBatch batch, BatchWriter writer, WriteOptions write, long deadlineNanos) {
+            ImportBatch batch, BatchWriter writer, long batchIndex, long deadlineNanos) {
         return checkConnection()
-                .thenCompose(_ -> writer.writeBatch(batch.updates(), write))
+                .thenCompose(_ -> writer.writeBatch(batch.updates(), batchIndex))
                 .exceptionallyCompose(failure -> {
                     if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
                             || loop.getNanoTime() - deadlineNanos >= 0) {
@@ -181,7 +173,7 @@ final class BatchSender {
                     }
                     CompletableFuture<Void> pause = new CompletableFuture<>();
                     loop.execute(() -> loop.schedule(OVERLOAD_PAUSE_NANOS, () -> pause.complete(null)));
-                    return pause.thenCompose(_ -> submitBatch(batch, writer, write, deadlineNanos));
+                    return pause.thenCompose(_ -> submitBatch(batch, writer, batchIndex, deadlineNanos));
                 });
     }
 }

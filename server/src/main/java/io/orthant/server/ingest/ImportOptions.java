@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
  * @param clientId the client that the node charges for the work
  * @param isAbandoned returns true once the client has disconnected
+ * @param revocationCheck throws {@code unauthenticated} once the request's token is revoked
  */
 public record ImportOptions(
         ImportFormat format,
@@ -27,4 +28,5 @@ public record ImportOptions(
         WriteOptions write,
         TagScope scope,
         long clientId,
-        BooleanSupplier isAbandoned) {}
+        BooleanSupplier isAbandoned,
+        Runnable revocationCheck) {}

@@ -83,7 +83,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     private TagReplacement provideReplacement() {
         if (replacement == null) {
             replacement = awaitResult(sender.checkConnection()
-                    .thenCompose(_ -> context.tagOperations().beginReplacement(targets, sender.createWriteOptions(0))));
+                    .thenCompose(_ -> context.tagOperations().beginReplacement(targets, sender.getWriteOptions())));
         }
         return replacement;
     }

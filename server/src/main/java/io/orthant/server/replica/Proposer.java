@@ -26,10 +26,18 @@ final class Proposer {
     private static final class Proposal {
         final long index;
         final WriteCallback callback;
+
+        /** Empty unless the entry is a write. Its batch is not kept. */
+        final String producerId;
+
+        final long sequence;
         Outcome outcome = Outcome.DONE;
         long count;
 
-        Proposal(long index, WriteCallback callback) {
+        Proposal(long index, Command command, WriteCallback callback) {
+            Write write = command instanceof Command.ApplyWrite applyWrite ? applyWrite.write() : null;
+            producerId = write == null ? "" : write.producerId();
+            sequence = write == null ? 0 : write.sequence();
             this.index = index;
             this.callback = callback;
         }
@@ -42,6 +50,10 @@ final class Proposer {
     private final Queue<Proposal> uncommitted = new ArrayDeque<>();
     private final Queue<Proposal> unapplied = new ArrayDeque<>();
     private final Queue<Proposal> unacknowledged = new ArrayDeque<>();
+
+    /** The entries through this index are not in {@link #unapplied}. */
+    private final long inheritedIndex;
+
     private long clockNanos;
     private long lastSaveIndex;
 
@@ -50,6 +62,7 @@ final class Proposer {
         this.memory = memory;
         this.term = term;
         leader = term.leader();
+        inheritedIndex = term.raft().getLog().getLastIndex();
         clockNanos = loop.getNanoTime();
     }
 
@@ -59,6 +72,7 @@ final class Proposer {
 
     void proposeWrite(Write write, WriteCallback callback) {
         int maxProducerCount = ProducerTable.getMaxProducerCount(write);
+        Write fence = ImportLanes.createFence(write);
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = term.getDescriptor().interval();
@@ -68,14 +82,45 @@ final class Proposer {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
         } else if (!admitsProducer(write, maxProducerCount)) {
             callback.onOutcome(Outcome.PRODUCER_LIMIT, 0);
-        } else if (leader.isTransferring() || !tryReserveMemory(write)) {
+        } else if (fence != null && hasLaterWrite(fence)) {
+            callback.onOutcome(Outcome.STALE_SEQUENCE, 0);
+        } else if (leader.isTransferring()
+                || (fence != null && term.getAppliedIndex() < inheritedIndex)
+                || !tryReserveMemory(write)) {
             callback.onOutcome(Outcome.BUSY, 0);
+        } else if (fence != null) {
+            proposeImportBatch(write, fence, maxProducerCount, callback);
         } else {
             propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
             if (isSave(write.operation())) {
                 lastSaveIndex = term.raft().getLog().getLastIndex();
             }
         }
+    }
+
+    /**
+     * The fence records the import's sequence, which makes earlier requests of its producer stale. Both entries are ordinary
+     * writes, so replicas of every release apply them alike. See journal/bug-import-not-ordered-with-its-producer.md.
+     */
+    private void proposeImportBatch(Write batch, Write fence, int maxProducerCount, WriteCallback callback) {
+        // A lane continues only after an acknowledgement, so an earlier attempt with this sequence has applied the
+        // batch.
+        boolean isDuplicate = hasLaterWrite(batch);
+        propose(
+                null,
+                new Command.ApplyWrite(fence, takeElapsedMillis(), maxProducerCount),
+                isDuplicate ? callback : (_, _) -> {});
+        if (!isDuplicate) {
+            propose(null, new Command.ApplyWrite(batch, 0, maxProducerCount), callback);
+        }
+    }
+
+    /** Returns whether the applied entries, or those of this term, have a higher sequence for the producer of {@code write}. */
+    private boolean hasLaterWrite(Write write) {
+        return term.applier().getProducers().compareSequence(write.producerId(), write.sequence()) < 0
+                || unapplied.stream()
+                        .anyMatch(proposal ->
+                                proposal.sequence > write.sequence() && proposal.producerId.equals(write.producerId()));
     }
 
     void proposeClockAdvanceIfDue() {
@@ -195,7 +240,8 @@ final class Proposer {
     }
 
     private void propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {
-        Proposal proposal = new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), callback);
+        Proposal proposal =
+                new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), command, callback);
         uncommitted.add(proposal);
         unapplied.add(proposal);
         term.scheduleFlush();

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.ExportStream;
 import io.orthant.server.http.exchange.AccessControl;
+import io.orthant.server.http.exchange.ConnectionHandler;
 import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
@@ -29,6 +34,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +66,7 @@ class HttpServerTest {
     private final CompletableFuture<InputStream> uploadBody = new CompletableFuture<>();
     private final FakeStream stream = new FakeStream();
     private AccessControl accessControl;
+    private Dispatcher dispatcher;
     private HttpServer server;
 
     @TempDir
@@ -91,7 +98,7 @@ class HttpServerTest {
         accessControl = new AccessControl(tokens, false, address);
         RequestRecorder recorder =
                 new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));
-        Dispatcher dispatcher = new Dispatcher(endpoints, accessControl, recorder, budget, _ -> Runnable::run);
+        dispatcher = new Dispatcher(endpoints, accessControl, recorder, budget, _ -> Runnable::run);
         server = HttpServer.listen(address, null, dispatcher, metrics);
     }
 
@@ -100,6 +107,24 @@ class HttpServerTest {
         pendingResult.complete(null);
         waitUntil(() -> budget.getReservedBytes() == 0);
         server.close();
+    }
+
+    @Test
+    void waitsFiveMinutesForTheFirstByteOfAnUpload() {
+        EmbeddedChannel channel = new EmbeddedChannel() {
+            @Override
+            protected SocketAddress remoteAddress0() {
+                return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+            }
+        };
+        ConnectionHandler connection = new ConnectionHandler(channel, dispatcher);
+        channel.pipeline().addLast(connection);
+
+        channel.writeInbound(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/upload"));
+
+        assertThat(uploadBody).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(connection).extracting("timeout").isEqualTo(Duration.ofMinutes(5));
+        channel.finishAndReleaseAll();
     }
 
     @Test

@@ -223,6 +223,30 @@ class SecurityTest {
     }
 
     @Test
+    void revocationStopsAnImportWhoseBodyHasArrived() throws IOException {
+        admin.post("/v1/import?format=ids&tag=locked", "1\n2\n").expectSuccess();
+        String token = cluster.getClient().getAdmin().createToken("received", "write");
+        String target = "/v1/import?format=ids&tag=locked&mode=replace";
+        // After 64 MiB this replace locks the tag, and keeps the other one waiting until it is closed.
+        Socket holder = startRequest(admin.token(), target, ("3" + " ".repeat(1022) + "\n").repeat(70 << 10), 1);
+        try (holder) {
+            Waits.waitUntil(
+                    "the tag is locked",
+                    TIMEOUT,
+                    () -> admin.post("/v1/tags/save", "{'tag': 'locked', 'expression': 'locked', 'timeout_ms': 300}")
+                                    .status()
+                            == 429);
+            try (Socket upload = startRequest(token, target, "4\n", 0)) {
+                admin.get("/v1/identity").expectSuccess();
+                revokeToken("n1", "received").expectSuccess();
+                holder.close();
+                assertThat(upload.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 401");
+            }
+        }
+        admin.post("/v1/count", "{'expression': 'locked'}").expectJson("{'count': 2}");
+    }
+
+    @Test
     void restartedNodeKnowsTokensWithoutAnyOtherNode() {
         ApiClient client = createClient("durable", "count");
         cluster.getNodeIds().forEach(cluster::killNode);

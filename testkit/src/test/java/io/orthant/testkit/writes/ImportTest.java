@@ -42,6 +42,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.BitmapContainer;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -140,6 +142,35 @@ class ImportTest {
                         .isEqualTo(409);
                 assertThat(client.count("fenced")).isZero();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"add", "replace"})
+    void importIsOrderedWithTheOtherRequestsOfItsProducer(String mode) throws Exception {
+        // The longest ID that the API allows.
+        String producerId = mode + "p".repeat(256 - mode.length());
+        String tag = "mixed_" + mode;
+        String target =
+                "/v1/import?format=ids&tag=" + tag + "&mode=" + mode + "&producer_id=" + producerId + "&sequence=";
+
+        assertThat(postBody(target + 2, "5\n")).contains("update_count");
+        assertThatThrownBy(() -> client.updateAsync(List.of(Update.add(tag, 6)), producerId, 1)
+                        .join())
+                .hasMessageContaining("conflict");
+        client.updateAsync(List.of(Update.remove(tag, 5)), producerId, 4).join();
+        assertThat(postBody(target + 3, "5\n")).contains("conflict");
+
+        assertThat(client.count(tag)).isZero();
+    }
+
+    private static String postBody(String target, String body) throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(cluster.getNode("n1").httpUrl() + target))
+                    .POST(BodyPublishers.ofString(body))
+                    .build();
+            return http.send(request, BodyHandlers.ofString()).body();
         }
     }
 

@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.replica.ImportLanes;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.RestoreStep;
@@ -19,6 +20,7 @@ import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point of all writes. Any thread may call it, except {@link #start()}. Futures complete on the event loop once
@@ -74,13 +76,31 @@ public final class WriteCoordinator {
 
     /** Applies the updates of {@code batch} in order, atomically within each range. */
     public CompletableFuture<Void> update(UpdateBatch batch, WriteOptions options) {
+        return update(batch, options, null);
+    }
+
+    /** Like {@link #update}, for one of the batches that share the producer and sequence of an import. */
+    public CompletableFuture<Void> importBatch(UpdateBatch batch, long batchIndex, WriteOptions options) {
+        String producerId = options.producerId();
+        return update(
+                batch,
+                options,
+                producerId == null
+                        ? null
+                        : new ProducerPool.Producer(
+                                ImportLanes.toLaneProducerId(producerId, batchIndex),
+                                ImportLanes.toLaneSequence(options.sequence(), batchIndex)));
+    }
+
+    private CompletableFuture<Void> update(
+            UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane) {
         if (batch.getBytes().length > MAX_BATCH_BYTES) {
             return CompletableFuture.failedFuture(new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the request encodes to " + batch.getBytes().length + " bytes; the limit is " + MAX_BATCH_BYTES));
         }
         long pairCount = batch.getPairCount();
-        return submit(new Operation.Update(batch.getBytes()), options)
+        return submit(new Operation.Update(batch.getBytes()), options, lane)
                 .thenAccept(_ -> pairCounter.increment((double) pairCount));
     }
 
@@ -126,6 +146,12 @@ public final class WriteCoordinator {
     }
 
     private CompletableFuture<Long> submit(Operation operation, WriteOptions options) {
+        return submit(operation, options, null);
+    }
+
+    /** @param lane replaces the producer and sequence of {@code options}, unless it is null */
+    private CompletableFuture<Long> submit(
+            Operation operation, WriteOptions options, ProducerPool.@Nullable Producer lane) {
         long charge = WriteBudget.computeCharge(operation);
         if (charge > environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR) {
             return CompletableFuture.failedFuture(new OrthantException(
@@ -142,7 +168,7 @@ public final class WriteCoordinator {
         environment.loop().execute(() -> {
             ProducerPool.Producer producer = options.producerId() == null
                     ? producers.acquireProducer()
-                    : new ProducerPool.Producer(options.producerId(), options.sequence());
+                    : lane != null ? lane : new ProducerPool.Producer(options.producerId(), options.sequence());
             if (producer == null) {
                 budget.release(charge);
                 future.completeExceptionally(createOverloadError("too many writes without a producer_id"));

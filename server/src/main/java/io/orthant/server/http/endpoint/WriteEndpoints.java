@@ -202,7 +202,8 @@ public final class WriteEndpoints {
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
                 getScope(request),
                 request.getClientId(),
-                request::isDisconnected);
+                request::isDisconnected,
+                request.getRevocationCheck());
         return CompletableFuture.completedFuture(importer.importStream(request.getBodyStream(), options));
     }
 }

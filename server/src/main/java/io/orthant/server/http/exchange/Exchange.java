@@ -70,6 +70,7 @@ final class Exchange {
         if (refusal != null) {
             respond(refusal);
         } else if (pipe != null) {
+            connection.setTimeout(ConnectionHandler.IDLE_TIMEOUT);
             dispatchRequest();
         }
     }
@@ -79,6 +80,7 @@ final class Exchange {
         if (endpoint.input() == Endpoint.Input.STREAM) {
             pipe = new BodyPipe(() -> connection.getChannel().eventLoop().execute(this::resumeStream));
             request.setBodyStream(pipe);
+            request.setRevocationCheck(() -> dispatcher.checkNotRevoked(request));
         } else if (endpoint.input().isJson()) {
             String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
             if (encoding != null && !encoding.equalsIgnoreCase("identity")) {

@@ -36,6 +36,7 @@ public final class Request {
     private @Nullable String auditId;
     private Parameters parameters = Parameters.EMPTY;
     private InputStream bodyStream = InputStream.nullInputStream();
+    private Runnable revocationCheck = () -> {};
     private long neededBytes;
     private boolean isReleased;
     private long reservedBytes;
@@ -66,6 +67,15 @@ public final class Request {
     /** Returns the body of a {@link Endpoint.Input#STREAM} endpoint; a read fails if the body is cut off. */
     public InputStream getBodyStream() {
         return bodyStream;
+    }
+
+    /** For a {@link Endpoint.Input#STREAM} endpoint, the result throws once the token is revoked. Any thread may run it. */
+    public Runnable getRevocationCheck() {
+        return revocationCheck;
+    }
+
+    void setRevocationCheck(Runnable check) {
+        revocationCheck = check;
     }
 
     /** Returns {@code timeout_ms}. */
