@@ -53,6 +53,8 @@ class NodeRemovalTest {
         cluster.runFor(5);
         RangeInfo range = cluster.listRanges().getFirst();
         String leaderId = Objects.requireNonNull(range.leaderNodeId());
+        // A move that changes nothing keeps balancing away from the range.
+        cluster.await(cluster.getAdmin("n1").move(0, "n3", leaderId, TIMEOUT));
         List<String> voters = new ArrayList<>(range.getVoterNodeIds());
         voters.set((voters.indexOf(leaderId) + 1) % voters.size(), "n3");
         MoveDirective directive = new MoveDirective(0, range.descriptor().getGeneration(), voters, leaderId, List.of());
