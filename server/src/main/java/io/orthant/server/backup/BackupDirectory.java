@@ -16,7 +16,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +34,12 @@ final class BackupDirectory {
 
     private final Path path;
 
+    /**
+     * The future manifest. While it exists, the directory is the one that this object created, and not a later backup of
+     * the same name.
+     */
+    private final Path draftPath;
+
     /** @param root the node's configured backup directory */
     BackupDirectory(@Nullable Path root, String name) {
         if (root == null) {
@@ -45,13 +53,18 @@ final class BackupDirectory {
                             + " and start with a letter or digit");
         }
         path = root.resolve(name);
+        draftPath = path.resolve("manifest-" + UUID.randomUUID() + ".tmp");
     }
 
     /** Creates the directory, readable only by this user since it will hold personal data. */
     void createDirectory() throws IOException {
-
         try {
             PrivateFiles.createDirectory(path);
+            PrivateFiles.openFile(draftPath, CREATE_NEW, WRITE).close();
+            if (!listFiles().equals(List.of(draftPath))) {
+                Files.deleteIfExists(draftPath);
+                throw new FileAlreadyExistsException(path.toString());
+            }
         } catch (FileAlreadyExistsException e) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
@@ -90,29 +103,39 @@ final class BackupDirectory {
     void writeManifest(Manifest manifest) throws IOException {
         deleteFilesExcept(
                 manifest.files().stream().map(Manifest.FileEntry::name).collect(Collectors.toSet()));
-        String temporaryName = MANIFEST + ".tmp";
-        try (FileChannel channel = createFile(temporaryName)) {
+        try (FileChannel channel = PrivateFiles.openFile(draftPath, WRITE)) {
             Channels.newOutputStream(channel).write(manifest.toJson());
             channel.force(true);
         }
         PrivateFiles.syncPath(path);
-        Files.move(path.resolve(temporaryName), path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(draftPath, path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
         PrivateFiles.syncPath(path);
     }
 
     /** Removes a directory that {@link #createDirectory()} made for a backup that then failed. */
     void deleteDirectory() throws IOException {
         deleteFilesExcept(Set.of());
+        Files.delete(draftPath);
         Files.delete(path);
     }
 
+    /** Range files have random names, so those that were listed while this object owned the directory are its own. */
     private void deleteFilesExcept(Set<String> keptNames) throws IOException {
-        try (Stream<Path> files = Files.list(path)) {
-            for (Path file : files.toList()) {
-                if (!keptNames.contains(file.getFileName().toString())) {
-                    Files.deleteIfExists(file);
-                }
+        List<Path> files = listFiles();
+        if (!Files.exists(draftPath)) {
+            throw new IOException(path + " was deleted while this backup was written");
+        }
+        for (Path file : files) {
+            if (!file.equals(draftPath)
+                    && !keptNames.contains(file.getFileName().toString())) {
+                Files.deleteIfExists(file);
             }
+        }
+    }
+
+    private List<Path> listFiles() throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.toList();
         }
     }
 

@@ -1,0 +1,56 @@
+package io.orthant.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.orthant.client.api.IdType;
+import io.orthant.server.backup.Manifest.FileEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupDirectoryTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void lateAttemptLeavesItsSuccessorAlone() throws IOException {
+        BackupDirectory late = new BackupDirectory(root, "nightly");
+        Manifest lateManifest = writeFile(late, "range-0-1.data");
+        try (Stream<Path> files = Files.walk(root.resolve("nightly"))) {
+            for (Path file : files.toList().reversed()) {
+                Files.delete(file);
+            }
+        }
+        BackupDirectory successor = new BackupDirectory(root, "nightly");
+        Manifest manifest = writeFile(successor, "range-0-2.data");
+        successor.writeManifest(manifest);
+
+        assertThatIOException().isThrownBy(() -> late.writeManifest(lateManifest));
+        assertThatIOException().isThrownBy(late::deleteDirectory);
+
+        assertThat(successor.readManifest()).isEqualTo(manifest);
+        assertThat(root.resolve("nightly").toFile().list()).containsOnly("manifest.json", "range-0-2.data");
+    }
+
+    @Test
+    void failedAttemptDeletesItsOwnFiles() throws IOException {
+        BackupDirectory directory = new BackupDirectory(root, "nightly");
+        writeFile(directory, "range-0-1.data");
+
+        directory.deleteDirectory();
+
+        assertThat(root).isEmptyDirectory();
+    }
+
+    private static Manifest writeFile(BackupDirectory directory, String fileName) throws IOException {
+        directory.createDirectory();
+        directory.createFile(fileName).close();
+        FileEntry file = new FileEntry(fileName, 0, null, 0, "", new ContentCounts(0, 0, 0));
+        return new Manifest(Manifest.FORMAT_VERSION, fileName, "2027-01-01T00:00:00Z", IdType.INTEGER, List.of(file));
+    }
+}
