@@ -28,6 +28,7 @@ import io.orthant.server.http.exchange.AccessControl;
 import io.orthant.server.http.exchange.ConnectionHandler;
 import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.HeaderMemory;
 import io.orthant.server.http.exchange.MemoryBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.runtime.Environment;
@@ -47,8 +48,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens for clients. It has its own threads, so that no client can delay the node's event loop. */
 public final class HttpServer implements AutoCloseable {
-    /** Bounds the buffers that no memory reservation covers to about 100 MB. */
     private static final int MAX_CONNECTION_COUNT = 8192;
+
+    /** No reservation covers a connection's request line, line buffer, first headers and small body: up to 48 KiB. */
+    private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
+
+    /** Unusually many headers have their own budget, since a sender without a token can use it up. */
+    private static final int HEADER_HEAP_DIVISOR = 32;
 
     /** A console link carries its expression in the fragment, so no legitimate line comes near this. */
     private static final int MAX_HEADER_BYTES = 16 << 10;
@@ -166,11 +172,28 @@ public final class HttpServer implements AutoCloseable {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    static void addHttpHandlers(Channel channel, Dispatcher dispatcher, MemoryBudget headerBudget) {
+        HeaderMemory headerMemory = new HeaderMemory(
+                headerBudget,
+                ((InetSocketAddress) channel.remoteAddress()).getAddress().hashCode());
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setHeadersFactory(headerMemory)
+                .setTrailersFactory(headerMemory)
+                .setMaxInitialLineLength(MAX_HEADER_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_CHUNK_BYTES);
+        channel.pipeline()
+                .addLast(new HttpServerCodec(limits), new ConnectionHandler(channel, dispatcher, headerMemory));
+    }
+
     private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
         private final @Nullable SslContext tls;
         private final Dispatcher dispatcher;
         private final TrafficMeter trafficMeter;
         private final AtomicInteger connectionCount = new AtomicInteger();
+        private final long heapBytes = Runtime.getRuntime().maxMemory();
+        private final long maxConnectionCount = Math.min(MAX_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION);
+        private final MemoryBudget headerBudget = new MemoryBudget(heapBytes / HEADER_HEAP_DIVISOR);
 
         ConnectionInitializer(@Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics) {
             this.tls = tls;
@@ -182,7 +205,7 @@ public final class HttpServer implements AutoCloseable {
         @Override
         protected void initChannel(Channel channel) {
             channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-            if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
+            if (connectionCount.incrementAndGet() > maxConnectionCount) {
                 channel.close();
                 return;
             }
@@ -190,11 +213,7 @@ public final class HttpServer implements AutoCloseable {
             if (tls != null) {
                 channel.pipeline().addLast(new TlsRequiredHandler(tls));
             }
-            HttpDecoderConfig limits = new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_HEADER_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES)
-                    .setMaxChunkSize(MAX_CHUNK_BYTES);
-            channel.pipeline().addLast(new HttpServerCodec(limits), new ConnectionHandler(channel, dispatcher));
+            addHttpHandlers(channel, dispatcher, headerBudget);
         }
     }
 }

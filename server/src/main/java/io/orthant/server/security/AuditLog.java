@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.api.Json;
 import io.orthant.server.runtime.PrivateFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -61,7 +62,23 @@ public final class AuditLog {
                 Json.MAPPER.createObjectNode().put("time", Instant.now().toString());
         line.setAll(Json.MAPPER.<ObjectNode>valueToTree(event));
         try (FileChannel channel = PrivateFiles.openFile(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-            Channels.newOutputStream(channel).write((line + "\n").getBytes(StandardCharsets.UTF_8));
+            long size = channel.size();
+            String separator = size > 0 && !endsWithNewline() ? "\n" : "";
+            try {
+                Channels.newOutputStream(channel).write((separator + line + "\n").getBytes(StandardCharsets.UTF_8));
+            } catch (IOException e) {
+                // A full disk takes a part of the line.
+                channel.truncate(size);
+                throw e;
+            }
+        }
+    }
+
+    /** A crash can leave a part of a line. */
+    private boolean endsWithNewline() throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer last = ByteBuffer.allocate(1);
+            return channel.read(last, Math.max(0, channel.size() - 1)) < 1 || last.get(0) == '\n';
         }
     }
 

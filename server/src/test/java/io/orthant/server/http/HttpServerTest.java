@@ -1,12 +1,15 @@
 package io.orthant.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -20,6 +23,7 @@ import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.HeaderMemory;
 import io.orthant.server.http.exchange.MemoryBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.http.exchange.Response;
@@ -48,6 +52,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,13 +116,8 @@ class HttpServerTest {
 
     @Test
     void waitsFiveMinutesForTheFirstByteOfAnUpload() {
-        EmbeddedChannel channel = new EmbeddedChannel() {
-            @Override
-            protected SocketAddress remoteAddress0() {
-                return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-            }
-        };
-        ConnectionHandler connection = new ConnectionHandler(channel, dispatcher);
+        EmbeddedChannel channel = createEmbeddedChannel();
+        ConnectionHandler connection = new ConnectionHandler(channel, dispatcher, new HeaderMemory(budget, 0));
         channel.pipeline().addLast(connection);
 
         channel.writeInbound(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/upload"));
@@ -175,6 +175,66 @@ class HttpServerTest {
         }
         waitUntil(() -> budget.getReservedBytes() == 0);
         assertThat(exchange(formatPost("/echo", CLOSE, largeBody))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void chargesHeaderFieldsBeyondAnOrdinaryRequest() {
+        MemoryBudget headerBudget = new MemoryBudget(1 << 20);
+        String stalledHead = "POST /v1/echo HTTP/1.1\r\n" + "a:b\r\n".repeat(3200);
+        List<EmbeddedChannel> channels = Stream.generate(() -> openChannel(headerBudget, stalledHead))
+                .limit(10)
+                .toList();
+
+        assertThat(headerBudget.getReservedBytes()).isBetween(400L << 10, 1L << 20);
+        assertThat(readOutbound(channels.getLast())).startsWith("HTTP/1.1 429");
+        EmbeddedChannel ordinary =
+                openChannel(headerBudget, "GET /missing HTTP/1.1\r\n" + "a:b\r\n".repeat(40) + "\r\n");
+        assertThat(readOutbound(ordinary)).startsWith("HTTP/1.1 404");
+
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+        ordinary.writeInbound(
+                Unpooled.copiedBuffer("GET /missing HTTP/1.1\r\n" + "a:b\r\n".repeat(3200) + "\r\n", UTF_8));
+        assertThat(headerBudget.getReservedBytes()).isZero();
+        ordinary.finishAndReleaseAll();
+    }
+
+    @Test
+    void refusesALargeResponseWhileAnotherIsUnread() throws IOException {
+        pendingResult.complete(Map.of("tag", "x".repeat(16 << 20)));
+        try (Socket unread = sendText(formatPost("/pending", CLOSE, "{}"))) {
+            assertThat(unread.getInputStream().read()).isPositive();
+
+            assertThat(exchange(formatPost("/pending", CLOSE, "{}")).substring(0, 12))
+                    .isEqualTo("HTTP/1.1 429");
+            assertThat(exchange(formatPost("/echo", CLOSE, "{}"))).contains("200 OK");
+        }
+    }
+
+    @Test
+    void chargesTheParsedFormOfAWideExpression() throws IOException {
+        String wideBody = "{\"expression\":\"ANY(" + "a,".repeat(10_000) + "a)\"}";
+        try (Socket _ = sendText(formatPost("/pending", CLOSE, wideBody))) {
+            waitUntil(() -> pendingResult.getNumberOfDependents() > 0);
+
+            assertThat(exchange(formatPost("/echo", CLOSE, wideBody))).startsWith("HTTP/1.1 429");
+            assertThat(exchange(formatPost("/echo", CLOSE, "{\"expression\":\"" + "a OR ".repeat(100) + "a\"}")))
+                    .contains("200 OK");
+        }
+    }
+
+    @Test
+    void forbiddenRequestsCannotFillTheAuditLog() throws IOException {
+        pendingResult.completeExceptionally(new OrthantException(ErrorCode.FORBIDDEN, "no"));
+        String padded = formatPost("/pending", CLOSE, "{\"expression\":\"" + "x".repeat(100_000) + "\"}");
+
+        assertThat(exchange(padded)).startsWith("HTTP/1.1 403");
+        assertThat(Files.size(directory.resolve("audit.log"))).isBetween(1000L, 2000L);
+
+        // The test's timeout keeps the limit from growing by more than 60.
+        for (int index = 0; index < 11; index++) {
+            exchange(formatPost("/pending", "", "{}").repeat(100) + formatPost("/echo", CLOSE, "{}"));
+        }
+        assertThat(Files.readAllLines(directory.resolve("audit.log"))).hasSizeBetween(1000, 1060);
     }
 
     @Test
@@ -292,8 +352,30 @@ class HttpServerTest {
         assertThat(stream.readBlockCount).hasValue(0);
     }
 
+    private EmbeddedChannel openChannel(MemoryBudget headerBudget, String text) {
+        EmbeddedChannel channel = createEmbeddedChannel();
+        HttpServer.addHttpHandlers(channel, dispatcher, headerBudget);
+        channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
+        return channel;
+    }
+
+    private static String readOutbound(EmbeddedChannel channel) {
+        ByteBuf bytes = channel.readOutbound();
+        return bytes == null ? "" : bytes.toString(UTF_8);
+    }
+
+    private static EmbeddedChannel createEmbeddedChannel() {
+        return new EmbeddedChannel() {
+            @Override
+            protected SocketAddress remoteAddress0() {
+                return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+            }
+        };
+    }
+
     private static Endpoint createEndpoint(String path, Input input, Endpoint.Handler handler) {
-        return Endpoint.ofApi(path, Role.COUNT, input, List.of(Fields.TAG), Execution.INLINE, handler);
+        return Endpoint.ofApi(
+                path, Role.COUNT, input, List.of(Fields.TAG, Fields.EXPRESSION), Execution.INLINE, handler);
     }
 
     private static String formatPost(String path, String headers, String body) {

@@ -12,6 +12,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AuditLogTest {
     @Test
+    void startsANewLineAfterATornOne(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("audit.log"), "{\"time\":\"20");
+
+        new AuditLog(file).appendEvent(new AuditLog.Event("id", "a", "::1", "POST /x", Map.of(), "started"));
+
+        assertThat(Files.readAllLines(file)).hasSize(2).last().asString().startsWith("{\"time\"");
+    }
+
+    @Test
     void keepsOneLinePerEventInTheNewestTenFiles(@TempDir Path directory) throws IOException {
         AuditLog log = new AuditLog(directory.resolve("audit.log"), 1);
         for (int index = 0; index < 12; index++) {

@@ -135,6 +135,9 @@ class SecurityTest {
                 .expectProblem(403, "forbidden", "one salt");
         analyst.post("/v1/count", "{'expression': 'SAMPLE(0, 10, “x”) AND SAMPLE(10, 100, “x”)'}")
                 .expectJson("{'count': 0}");
+        createClient("sample-writer", "write")
+                .post("/v1/tags/save", "{'tag': 'narrow', 'expression': 'SAMPLE(0, 0.5, “x”)'}")
+                .expectProblem(403, "forbidden", "whole percentages");
         createClient("sample-exporter", "export").post("/v1/count", narrowQuery).expectJson("{'count': 0}");
     }
 

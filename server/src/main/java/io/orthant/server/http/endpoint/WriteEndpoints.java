@@ -184,6 +184,9 @@ public final class WriteEndpoints {
         String tag = request.getParameters().require(Fields.TAG);
         getScope(request).checkTag(tag);
         String expression = request.getParameters().require(Fields.EXPRESSION);
+        if (!Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)) {
+            SampleRestriction.checkExpressions(List.of(expression));
+        }
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
         return request.getParameters().getOrDefault(Fields.IF_ABSENT, false)
                 ? tagOperations.saveNewTag(tag, expression, allowsUnknownTags, getWriteOptions(request))

@@ -7,6 +7,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,15 +33,17 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private final Channel channel;
     private final Dispatcher dispatcher;
+    private final HeaderMemory headerMemory;
     private final ArrayDeque<HttpObject> pendingMessages = new ArrayDeque<>();
     private @Nullable Exchange exchange;
     private @Nullable Duration timeout;
     private long timeoutStartNanos;
     private boolean isProcessing;
 
-    public ConnectionHandler(Channel channel, Dispatcher dispatcher) {
+    public ConnectionHandler(Channel channel, Dispatcher dispatcher, HeaderMemory headerMemory) {
         this.channel = channel;
         this.dispatcher = dispatcher;
+        this.headerMemory = headerMemory;
     }
 
     @Override
@@ -62,6 +65,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         pendingMessages.forEach(ReferenceCountUtil::release);
         pendingMessages.clear();
+        headerMemory.close();
         if (exchange != null) {
             exchange.handleDisconnect();
         }
@@ -108,9 +112,13 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         if (message instanceof HttpContent content && exchange != null) {
             exchange.acceptContent(content);
         }
+        if (message instanceof LastHttpContent last) {
+            headerMemory.releaseHeaders(last.trailingHeaders());
+        }
     }
 
-    void finishExchange(boolean isKeepAlive) {
+    void finishExchange(HttpRequest head, boolean isKeepAlive) {
+        headerMemory.releaseHeaders(head.headers());
         if (!isKeepAlive) {
             // The finished exchange stays, so that no later request starts while the connection closes.
             channel.close();

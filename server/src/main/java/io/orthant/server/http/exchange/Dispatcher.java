@@ -10,6 +10,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.runtime.ThreadPriority;
+import io.orthant.server.security.Role;
 import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -148,14 +149,26 @@ public final class Dispatcher {
                 .thenCompose(result -> result.whenComplete(
                                 (_, _) -> request.getTrace().endStage(Stage.OTHER, System.nanoTime()))
                         .thenApplyAsync(
-                                value -> JsonResponses.encodeResult(value, request.getParameters()),
+                                value -> encodeResult(request, endpoint, value),
                                 isInline ? request.getConnectionExecutor() : blockingExecutor))
                 .exceptionally(failure -> JsonResponses.encodeFailure(failure, request.getParameters()));
+    }
+
+    /** A client may leave a response unread for minutes. Only that of a read can be refused, since 429 denies any change. */
+    private static Response encodeResult(Request request, Endpoint endpoint, @Nullable Object result) {
+        Response response = JsonResponses.encodeResult(result, request.getParameters());
+        if (response instanceof Response.Buffered buffered
+                && buffered.body().length > Request.SMALL_REQUEST_BYTES
+                && (endpoint.role() == Role.COUNT || endpoint.role() == Role.EXPORT)) {
+            request.reserveAtLeast(buffered.body().length);
+        }
+        return response;
     }
 
     private CompletableFuture<?> runHandler(Request request, Endpoint endpoint, ByteBuf body) {
         if (endpoint.input().isJson()) {
             request.setParameters(Parameters.parseJson(body.array(), body.readableBytes(), endpoint.fields()));
+            OperandMemory.reserveMemory(request);
         }
         if (endpoint.execution() == Endpoint.Execution.AUDITED) {
             recorder.auditStart(request);
@@ -179,6 +192,17 @@ public final class Dispatcher {
     /** Throws {@code unauthenticated} if a stream has outlived its token. */
     void checkNotRevoked(Request request) {
         accessControl.checkNotRevoked(request);
+    }
+
+    /** Returns {@code response}, or {@code overloaded} for a forbidden request that the audit log does not admit. */
+    Response.Buffered limitRefusals(Request request, Response.Buffered response) {
+        return recorder.tryAdmitOutcome(request, response.errorCode())
+                ? response
+                : JsonResponses.encodeFailure(
+                        new OrthantException(
+                                ErrorCode.OVERLOADED,
+                                "this request is forbidden, and its token has exceeded the audit log's limit of one such request per second"),
+                        request.getParameters());
     }
 
     /** Runs {@code action} on the connection's thread once the audit log has the outcome, if it needs it. */

@@ -211,7 +211,7 @@ final class Exchange {
 
     private void finishIfComplete() {
         if (isRequestComplete && isResponseComplete) {
-            connection.finishExchange(writer.isKeepAlive());
+            connection.finishExchange(request.getHead(), writer.isKeepAlive());
         }
     }
 
@@ -221,6 +221,9 @@ final class Exchange {
 
     /** Netty's message is left out unless it names a limit, since it may quote an Authorization header. */
     private static OrthantException toDecodingError(HttpObject message) {
+        if (message.decoderResult().cause() instanceof OrthantException overloaded) {
+            return overloaded;
+        }
         return message.decoderResult().cause() instanceof TooLongFrameException tooLong
                 ? new OrthantException(ErrorCode.LIMIT_EXCEEDED, String.valueOf(tooLong.getMessage()))
                 : Parameters.createError("the request is not valid HTTP/1.1; spaces in a URL must be percent-encoded");

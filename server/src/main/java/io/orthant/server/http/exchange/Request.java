@@ -104,6 +104,13 @@ public final class Request {
         }
     }
 
+    /** Like {@link #reserveMemory}, for bytes that replace those reserved so far. */
+    synchronized void reserveAtLeast(long byteCount) {
+        if (byteCount > neededBytes) {
+            reserveMemory(byteCount - neededBytes);
+        }
+    }
+
     synchronized void releaseMemory() {
         // A query can outlive its connection, and nothing would release a later reservation.
         isReleased = true;

@@ -36,8 +36,11 @@ public final class RequestRecorder {
     /** In an overload every query is slow, and logging each one would add to it. */
     private static final long SLOW_QUERY_LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** Keeps one request from filling the log. The audit log has no such limit, since padding could hide an export. */
+    /** Keeps one request from filling the log. An audited action has no such limit, since padding could hide an export. */
     private static final int MAX_SLOW_QUERY_CHARS = 4096;
+
+    /** A forbidden request has read and changed nothing, so padding hides nothing in its parameters. */
+    private static final int MAX_REFUSED_PARAMETER_CHARS = 1024;
 
     /** Few buckets keep the scrape of 1,000 nodes small; the latency targets are among the bounds. */
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(2, 5, 10, 25, 50, 100, 250, 1000, 5000, 30_000)
@@ -56,6 +59,7 @@ public final class RequestRecorder {
     private final long slowQueryNanos;
     private final Map<SeriesKey, Timer> timers = new ConcurrentHashMap<>();
     private final Map<StageKey, Timer> stageTimers = new ConcurrentHashMap<>();
+    private final RefusalLimiter refusals = new RefusalLimiter();
     private final AtomicLong nextSlowQueryLogNanos = new AtomicLong(System.nanoTime());
 
     public RequestRecorder(AuditLog auditLog, MeterRegistry metrics, Duration slowQueryThreshold) {
@@ -67,7 +71,7 @@ public final class RequestRecorder {
     /** Blocks, and throws if the log cannot be written, so that no audited action goes unrecorded. */
     void auditStart(Request request) {
         try {
-            appendEvent(request, "started");
+            appendEvent(request, request.getParameters().summarize(), "started");
         } catch (IOException e) {
             // Nothing was applied, and with this code clients try another node.
             throw new OrthantException(ErrorCode.OVERLOADED, "this node cannot write its audit log: " + e, e);
@@ -79,16 +83,34 @@ public final class RequestRecorder {
         return request.getAuditId() != null || (errorCode == ErrorCode.FORBIDDEN && request.getPrincipal() != null);
     }
 
+    /** Returns false if the outcome would be the request's only event, and its token has had too many of those. */
+    boolean tryAdmitOutcome(Request request, @Nullable ErrorCode errorCode) {
+        return request.getAuditId() != null
+                || !needsOutcomeAudit(request, errorCode)
+                || refusals.tryAcquire(getPrincipalName(request), System.nanoTime());
+    }
+
     /** Blocks. A failure is only logged, since the action has already happened. */
     void auditOutcome(Request request, @Nullable ErrorCode errorCode) {
         try {
-            appendEvent(request, formatOutcome(errorCode));
+            Map<String, Object> parameters = request.getParameters().summarize();
+            appendEvent(
+                    request,
+                    request.getAuditId() == null ? abbreviateParameters(parameters) : parameters,
+                    formatOutcome(errorCode));
         } catch (IOException e) {
             LOGGER.error("Cannot write the audit log", e);
         }
     }
 
-    private void appendEvent(Request request, String outcome) throws IOException {
+    private static Map<String, Object> abbreviateParameters(Map<String, Object> parameters) {
+        String text = Json.MAPPER.valueToTree(parameters).toString();
+        return text.length() <= MAX_REFUSED_PARAMETER_CHARS
+                ? parameters
+                : Map.of("abbreviated", StringUtils.abbreviate(text, MAX_REFUSED_PARAMETER_CHARS));
+    }
+
+    private void appendEvent(Request request, Map<String, Object> parameters, String outcome) throws IOException {
         String auditId = Objects.requireNonNullElseGet(
                 request.getAuditId(), () -> UUID.randomUUID().toString());
         auditLog.appendEvent(new AuditLog.Event(
@@ -96,7 +118,7 @@ public final class RequestRecorder {
                 getPrincipalName(request),
                 request.getClientAddress(),
                 getEndpointName(request),
-                request.getParameters().summarize(),
+                parameters,
                 outcome));
         request.setAuditId(auditId);
     }

@@ -63,7 +63,8 @@ final class ResponseWriter {
         }
     }
 
-    private void writeBuffered(Response.Buffered response) {
+    private void writeBuffered(Response.Buffered proposed) {
+        Response.Buffered response = dispatcher.limitRefusals(request, proposed);
         dispatcher.runAfterAudit(request, response.errorCode(), () -> {
             FullHttpResponse message = new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_1,

@@ -1,0 +1,44 @@
+package io.orthant.server.http.exchange;
+
+import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.Parameters;
+import java.util.List;
+
+/** Reserves the heap that a request's expressions and tag names take once they are parsed, up to 30 times their text. */
+final class OperandMemory {
+    /** A syntax node, an operand, a string with its array, and the references to them. */
+    private static final int BYTES_PER_WORD = 160;
+
+    /** Ordinary counts reserve nothing, so that bulk requests cannot lock them out. */
+    private static final int MAX_EXEMPT_WORD_COUNT = 256;
+
+    private OperandMemory() {}
+
+    /** Throws {@code overloaded} if the budget is used up. */
+    static void reserveMemory(Request request) {
+        Parameters parameters = request.getParameters();
+        long wordCount = countWords(parameters.getOrDefault(Fields.EXPRESSION, ""))
+                + parameters.getOrDefault(Fields.TAGS, List.of()).size();
+        for (String expression : parameters.getOrDefault(Fields.EXPRESSIONS, List.of())) {
+            wordCount += countWords(expression);
+        }
+        if (wordCount > MAX_EXEMPT_WORD_COUNT) {
+            request.reserveMemory(wordCount * BYTES_PER_WORD);
+        }
+    }
+
+    /** An upper bound for the operands and operators, without parsing. */
+    private static long countWords(String expression) {
+        int wordCount = 0;
+        boolean isInWord = false;
+        for (int index = 0; index < expression.length(); index++) {
+            char character = expression.charAt(index);
+            boolean isWordCharacter = Character.isLetterOrDigit(character) || "_:.-/*".indexOf(character) >= 0;
+            if (isWordCharacter ? !isInWord : character != ' ' && character != ',') {
+                wordCount++;
+            }
+            isInWord = isWordCharacter;
+        }
+        return wordCount;
+    }
+}
