@@ -3,15 +3,19 @@ package io.orthant.raft;
 import io.orthant.raft.RaftMessage.VoteKind;
 import io.orthant.raft.RaftMessage.VoteRequest;
 import io.orthant.raft.RaftMessage.VoteResponse;
+import io.orthant.raft.RecoveryGate.FirstEntry;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 
 /**
  * One attempt at a pre-vote or an election.
  *
  * <p>It succeeds with a majority of intact voters, or unanimously. A unanimous winner has the highest term and the newest
  * log of all voters, so it holds every committed entry unless two of them lost it. That is how a group whose replicas
- * are all recovering, such as one that was copied to new disks, gets a leader.
+ * are all recovering, such as one that was copied to new disks, gets a leader. If two may have lost it, the {@link
+ * RecoveryGate} decides.
  */
 final class Candidate implements Role {
     private final RaftNode node;
@@ -66,19 +70,35 @@ final class Candidate implements Role {
         }
         grants.put(senderId, response);
         int voterCount = configuration.getVoterCount();
-        boolean isUnanimous = grants.size() == voterCount && countGrants(StateLoss.CERTAIN) < Math.min(2, voterCount);
-        if (!isUnanimous && countGrants(StateLoss.NONE) < configuration.getQuorumSize()) {
-            return;
+        boolean toleratesLosses = countGrants(StateLoss.CERTAIN) < Math.min(2, voterCount);
+        boolean isUnanimous = grants.size() == voterCount && toleratesLosses;
+        long intactCount = countGrants(StateLoss.NONE);
+        boolean hasIntactMajority = intactCount >= configuration.getQuorumSize()
+                && hasGrants(configuration, replicaId -> !node.isRequiredVoter(replicaId));
+        // Both of two voters have every committed entry.
+        if (hasIntactMajority || (isUnanimous && voterCount == 2 && intactCount == 1)) {
+            win(isUnanimous ? grants : Map.of(), FirstEntry.EMPTY);
+        } else if (toleratesLosses && hasGrants(configuration, node.getRecoveryGate()::isRemoved)) {
+            FirstEntry entry = node.getRecoveryGate().requestFirstEntry();
+            if (entry != null
+                    && hasGrants(Objects.requireNonNullElse(entry.configuration(), configuration), _ -> false)) {
+                win(grants, entry);
+            }
         }
-        if (configuration.getVoters().stream()
-                .anyMatch(voter -> node.isRequiredVoter(voter.replicaId()) && !grants.containsKey(voter.replicaId()))) {
-            return;
-        }
+    }
+
+    private void win(Map<Integer, VoteResponse> unanimousVotes, FirstEntry entry) {
         if (kind == VoteKind.PRE_VOTE) {
             node.becomeCandidate(VoteKind.VOTE);
         } else {
-            node.becomeLeader(isUnanimous ? grants : Map.of());
+            node.becomeLeader(unanimousVotes, entry);
         }
+    }
+
+    /** Returns whether every voter has granted, apart from those whose replica ID is {@code isOptional}. */
+    private boolean hasGrants(Configuration configuration, IntPredicate isOptional) {
+        return configuration.getVoters().stream()
+                .allMatch(voter -> grants.containsKey(voter.replicaId()) || isOptional.test(voter.replicaId()));
     }
 
     private long countGrants(StateLoss stateLoss) {

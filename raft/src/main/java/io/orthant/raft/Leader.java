@@ -49,7 +49,7 @@ public final class Leader implements Role {
 
     private boolean isDiskSlow;
 
-    Leader(RaftNode node, Map<Integer, VoteResponse> unanimousVotes) {
+    Leader(RaftNode node, Map<Integer, VoteResponse> unanimousVotes, RecoveryGate.FirstEntry firstEntry) {
         this.node = node;
         log = node.getLog();
         firstIndexOfTerm = log.getLastIndex() + 1;
@@ -63,7 +63,7 @@ public final class Leader implements Role {
                 progress.recoveryIndex = firstIndexOfTerm;
             }
         });
-        append(null, new byte[0]);
+        appendEntry(firstEntry.configuration(), firstEntry.payload());
     }
 
     /** Returns the highest index that a majority has promised to attest. Only writes up to it are final. */
@@ -121,6 +121,10 @@ public final class Leader implements Role {
             throw new IllegalStateException("configuration change at index " + log.getLatestConfigurationIndex()
                     + " is not acknowledged; acknowledgedIndex=" + acknowledgedIndex);
         }
+        return appendEntry(configuration, payload);
+    }
+
+    private long appendEntry(@Nullable Configuration configuration, byte[] payload) {
         node.replaceEntries(log.getLastIndex() + 1, List.of(new Entry(node.getTerm(), configuration, payload)));
         if (configuration != null) {
             updateMembers();

@@ -65,6 +65,7 @@ public final class RaftNode {
     private boolean acceptsStateLoss;
     private boolean hasAbandonedHistory;
     private boolean canCampaign = true;
+    private RecoveryGate recoveryGate = RecoveryGate.OPEN;
     /** A granted request whose response waits for the vote to become durable. */
     private @Nullable VoteRequest grantedRequest;
 
@@ -147,6 +148,10 @@ public final class RaftNode {
     /** A replica on a stalled disk should leave leadership to the others. */
     public void setCanCampaign(boolean canCampaign) {
         this.canCampaign = canCampaign;
+    }
+
+    public void setRecoveryGate(RecoveryGate recoveryGate) {
+        this.recoveryGate = recoveryGate;
     }
 
     public void tick() {
@@ -336,6 +341,10 @@ public final class RaftNode {
         return committed.getVoterCount() == 2 && committed.hasVoter(replicaId);
     }
 
+    RecoveryGate getRecoveryGate() {
+        return recoveryGate;
+    }
+
     long getRecoveryNonce() {
         return recoveryNonce;
     }
@@ -405,8 +414,8 @@ public final class RaftNode {
         role = new Candidate(this, kind);
     }
 
-    void becomeLeader(Map<Integer, VoteResponse> unanimousVotes) {
-        role = new Leader(this, unanimousVotes);
+    void becomeLeader(Map<Integer, VoteResponse> unanimousVotes, RecoveryGate.FirstEntry firstEntry) {
+        role = new Leader(this, unanimousVotes, firstEntry);
     }
 
     private void enterTerm(long newTerm, int vote) {
@@ -415,7 +424,8 @@ public final class RaftNode {
         grantedRequest = null;
     }
 
-    private void observeTerm(long otherTerm) {
+    /** Reports that some node has seen {@code otherTerm} of this group. */
+    public void observeTerm(long otherTerm) {
         if (otherTerm > term) {
             becomeFollower(otherTerm);
         }

@@ -43,6 +43,13 @@ public final class RestoreProtocol {
             return !fences.stream().allMatch(RestoreFence::isOpen);
         }
 
+        /** Every range was loaded before a restore committed, so one without that epoch has lost entries since. */
+        boolean hasLostPart() {
+            long restoredEpoch = getRestoredEpoch();
+            return fences.stream()
+                    .anyMatch(fence -> fence.restoredEpoch() != restoredEpoch && fence.loadingEpoch() != restoredEpoch);
+        }
+
         /** Returns the fences that a committed restore has not opened yet. */
         List<RestoreFence> listCommittedFences() {
             long restoredEpoch = getRestoredEpoch();
@@ -109,9 +116,21 @@ public final class RestoreProtocol {
                                     highestEpoch, environment.random().nextLong(1, MAX_EPOCH_INCREMENT));
                             return applyStep(epoch, new RestoreStep.Claim())
                                     .thenCompose(_ -> readFences())
-                                    .thenApply(claimed -> new Claim(epoch, claimed));
+                                    .thenApply(claimed -> new Claim(epoch, claimed))
+                                    .thenCompose(this::requireWholeRestore);
                         },
                         environment.loop());
+    }
+
+    private CompletableFuture<Claim> requireWholeRestore(Claim claim) {
+        return claim.hasLostPart()
+                ? openRanges(claim, claim.getRestoredEpoch()).thenApply(_ -> {
+                    throw new OrthantException(
+                            ErrorCode.CONFLICT,
+                            "a range has lost its part of the restored backup. The cluster now serves without that"
+                                    + " part; restore the backup into a new cluster");
+                })
+                : CompletableFuture.completedFuture(claim);
     }
 
     private CompletableFuture<Void> runRestore(Claim claim, Source source) {

@@ -49,6 +49,7 @@ public final class NodeCore {
         placement = new Placement(environment, transport, replicas, options.placement());
         ClusterView view = placement.getView();
         tokens = new TokenRegistry(options.adminTokenHash(), environment.loop(), transport, view, placement.getAdmin());
+        replicas.setDirectory(placement.createRecoveryDirectory());
         replicas.setClusterNodeIds(() -> view.getNodes().stream()
                 .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))
                 .map(NodeInfo::nodeId)

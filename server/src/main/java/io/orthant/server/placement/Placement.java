@@ -9,6 +9,7 @@ import io.orthant.server.placement.PlacementMessages.SurveyRequest;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.RecoveryDirectory;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -89,6 +90,10 @@ public final class Placement {
 
     public ClusterView getView() {
         return view;
+    }
+
+    public RecoveryDirectory createRecoveryDirectory() {
+        return new DirectoryReporter(directory);
     }
 
     public ClusterAdmin getAdmin() {

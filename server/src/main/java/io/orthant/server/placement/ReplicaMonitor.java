@@ -7,6 +7,7 @@ import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.ReconciliationKeys;
 import io.orthant.server.replica.ReplicaStatus;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class ReplicaMonitor {
                         status.descriptor(), status.leaderNodeId(), status.leaderNodeId() == null ? 0 : status.term());
         if (status.descriptor().getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID) {
             ReadView view = replica.getView();
-            directory.mergeMetadata(new Metadata(view.appliedIndex(), view.metadata()));
+            directory.mergeMetadata(new Metadata(
+                    ReconciliationKeys.readMetadataVersion(view.metadata(), view.appliedIndex()), view.metadata()));
         }
     }
 

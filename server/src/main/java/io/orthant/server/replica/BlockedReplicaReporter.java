@@ -21,10 +21,11 @@ final class BlockedReplicaReporter {
     private Map<String, List<Long>> reportedRangeIds = Map.of();
     private long checkCount;
 
-    void checkReplicas(Collection<Replica> replicas, RecoveryController recovery) {
+    void checkReplicas(Collection<Replica> replicas, RecoveryController recovery, RangeReconciler reconciler) {
         Map<String, List<Long>> rangeIdsByCause = new TreeMap<>();
         for (Replica replica : replicas) {
             String cause = findCause(replica.getRaft(), recovery.findAwaitedWitness(replica));
+            cause = cause == null ? reconciler.findCause(replica) : cause;
             if (cause != null) {
                 rangeIdsByCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(replica.getRangeId());
             }

@@ -1,11 +1,17 @@
 package io.orthant.server.replica;
 
 import java.util.List;
+import java.util.Map;
 
 /** The payload of a log entry. An entry with an empty payload only starts a term or changes the members. */
 public sealed interface Command {
-    List<Class<? extends Record>> TYPES =
-            List.of(ApplyWriteV1.class, Split.class, CompareDigests.class, AdvanceClock.class, ApplyWrite.class);
+    List<Class<? extends Record>> TYPES = List.of(
+            ApplyWriteV1.class,
+            Split.class,
+            CompareDigests.class,
+            AdvanceClock.class,
+            ApplyWrite.class,
+            Reconcile.class);
 
     /**
      * @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer
@@ -28,4 +34,24 @@ public sealed interface Command {
 
     /** Lets producers and tags expire without a write; {@code elapsedMillis} is as in {@link ApplyWrite}. */
     record AdvanceClock(long elapsedMillis) implements Command {}
+
+    /**
+     * Starts a term whose leader may lack committed entries. It moves the range past the values that other nodes have derived
+     * from them; see {@link RangeReconciler}.
+     *
+     * @param acceptsDataLoss false if no node knows of an entry that the range lacks
+     * @param lostSplits ascending
+     * @param operationId no node knows a higher ID of a save, replace or drop; 0 if that does not concern the range
+     * @param metadata for the system range, the newest copy that any node has; its version is {@code metadataVersion}
+     */
+    record Reconcile(
+            boolean acceptsDataLoss,
+            List<LostSplit> lostSplits,
+            long operationId,
+            long metadataVersion,
+            Map<String, String> metadata)
+            implements Command {}
+
+    /** @param createsRightHalf false if that half still has a replica, so that the range only gives up its IDs */
+    record LostSplit(long atId, boolean createsRightHalf) {}
 }

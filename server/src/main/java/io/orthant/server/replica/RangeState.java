@@ -15,6 +15,7 @@ import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.SlicedThread;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class RangeState {
     sealed interface Result {
         record Completed(Outcome outcome, long count) implements Result {}
 
-        record SplitOff(RangeState rightHalf) implements Result {}
+        record SplitOff(List<RangeState> rightHalves) implements Result {}
 
         /** Its receiver must release {@code version}. */
         record DigestDue(RangeVersion version, TagImage tags) implements Result {
@@ -78,7 +79,7 @@ final class RangeState {
     /** Returns whether a command may take long or read files although it is small. */
     static boolean isExpensive(@Nullable Command command) {
         if (!(command instanceof Command.ApplyWrite applyWrite)) {
-            return false;
+            return command instanceof Command.Reconcile reconcile && reconcile.acceptsDataLoss();
         }
         Operation operation = applyWrite.write().operation();
         if (operation instanceof Operation.ChangeTags(TagStep step)) {
@@ -133,7 +134,8 @@ final class RangeState {
         return switch (command) {
             case null -> DONE;
             case Command.ApplyWrite applyWrite -> applyWrite(applyWrite);
-            case Command.Split(long atId) -> split(atId);
+            case Command.Split(long atId) -> new Result.SplitOff(List.of(split(atId)));
+            case Command.Reconcile reconcile -> reconcile(reconcile);
             case Command.AdvanceClock(long elapsedMillis) -> {
                 producers.advanceClock(elapsedMillis);
                 yield DONE;
@@ -182,9 +184,9 @@ final class RangeState {
             case TagStep.RegistryStep registryStep -> reply = registrar.applyStep(registryStep);
             // The retry of an aborted request repeats its sequence under a new operation ID.
             case TagStep.Stage stage -> reply = stager.stageOperation(stage);
-            case TagStep.StageMembers members when !isDuplicate -> stager.stageMembers(members);
+            case TagStep.StageMembers members when !isDuplicate -> reply = stager.stageMembers(members);
             case TagStep.StageMembers _ -> {}
-            case TagStep.Resolve resolve -> stager.resolveOperation(resolve);
+            case TagStep.Resolve resolve -> reply = stager.resolveOperation(resolve);
         }
         return new Result.Completed(Outcome.DONE, reply);
     }
@@ -244,14 +246,38 @@ final class RangeState {
                 .count(Plan.compile(expression), store.getVersion(), descriptor.interval());
     }
 
-    private Result split(long atId) {
+    private Result reconcile(Command.Reconcile command) {
+        if (descriptor.interval().isEmpty()) {
+            metadata = ReconciliationKeys.adoptNewerMetadata(metadata, index, command);
+            return DONE;
+        }
+        long operationId =
+                descriptor.interval().contains(0) ? registrar.skipIds(command.operationId()) : command.operationId();
+        metadata = ReconciliationKeys.raiseOperationId(metadata, operationId);
+        metadata = RestoreFence.fromMetadata(metadata).interruptLoading().mergeInto(metadata);
+        if (command.acceptsDataLoss()) {
+            stager.discardReplacements();
+        }
+        List<RangeState> rightHalves = new ArrayList<>();
+        for (Command.LostSplit lost : command.lostSplits().reversed()) {
+            RangeState rightHalf = split(lost.atId());
+            if (lost.createsRightHalf()) {
+                rightHalves.addFirst(rightHalf);
+            } else {
+                rightHalf.store.close();
+            }
+        }
+        return new Result.SplitOff(rightHalves);
+    }
+
+    private RangeState split(long atId) {
         IdInterval interval = descriptor.interval();
         RangeDescriptor right =
                 new RangeDescriptor(new IdInterval(atId, interval.lastId()), descriptor.configuration());
         descriptor = new RangeDescriptor(new IdInterval(interval.firstId(), atId - 1), descriptor.configuration());
         writeSampler.clear();
         producers.markShared();
-        return new Result.SplitOff(new RangeState(createImage(right), store.splitOff(atId)));
+        return new RangeState(createImage(right), store.splitOff(atId));
     }
 
     private RangeImage createImage(RangeDescriptor imageDescriptor) {

@@ -107,6 +107,10 @@ final class RecoveryController {
         awaitPeers(PEER_CHECK_TICKS, callback);
     }
 
+    boolean acceptsDataLoss() {
+        return remainingDataLossTicks > 0;
+    }
+
     WitnessTracker getWitnesses() {
         return witnesses;
     }
@@ -162,10 +166,7 @@ final class RecoveryController {
     void handleTick() {
         if (remainingDataLossTicks > 0) {
             remainingDataLossTicks--;
-            // The remaining logs may lack the split, which would leave two ranges with the same IDs.
-            replicas.stream()
-                    .filter(replica -> remainingDataLossTicks == 0 || !replica.hasStaleBounds())
-                    .forEach(replica -> replica.getRaft().setAcceptsStateLoss(remainingDataLossTicks > 0));
+            replicas.forEach(replica -> replica.getRaft().setAcceptsStateLoss(acceptsDataLoss()));
         }
         updateSoleWitness();
         if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {

@@ -9,6 +9,7 @@ import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
+import io.orthant.raft.RecoveryGate;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.runtime.Environment;
@@ -57,6 +58,8 @@ final class Replica implements LocalReplica {
 
         /** Deletes a damaged replica; its peers then rebuild it by snapshot. Without peers, it is only closed. */
         void discardReplica(Replica replica, String reason);
+
+        RecoveryGate createRecoveryGate(Replica replica);
 
         boolean isWaitingForWitness(Replica replica);
 
@@ -120,6 +123,7 @@ final class Replica implements LocalReplica {
                 this::getDescriptor,
                 (nodeId, envelope) -> host.getChannel().send(nodeId, envelope));
         raft = new RaftNode(replicaId, log, hardState, environment.random(), outbox);
+        raft.setRecoveryGate(host.createRecoveryGate(this));
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
     }
 
@@ -449,8 +453,8 @@ final class Replica implements LocalReplica {
             digest.version().release();
         }
         if (isClosed) {
-            if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
-                rightHalf.getStore().close();
+            if (result instanceof RangeState.Result.SplitOff(List<RangeState> rightHalves)) {
+                rightHalves.forEach(rightHalf -> rightHalf.getStore().close());
             }
             return;
         }
@@ -459,9 +463,9 @@ final class Replica implements LocalReplica {
         if (current != null) {
             current.proposer().recordResult(index, result);
         }
-        if (result instanceof RangeState.Result.SplitOff(RangeState rightHalf)) {
+        if (result instanceof RangeState.Result.SplitOff(List<RangeState> rightHalves)) {
             evaluationNanos.reset();
-            host.createRightHalf(this, index, rightHalf);
+            rightHalves.forEach(rightHalf -> host.createRightHalf(this, index, rightHalf));
         }
     }
 

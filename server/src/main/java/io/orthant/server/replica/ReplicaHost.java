@@ -11,13 +11,17 @@ import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
+import io.orthant.raft.RecoveryGate;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
+import io.orthant.server.replica.RecoveryMessages.RecoveryReply;
+import io.orthant.server.replica.RecoveryMessages.RecoveryRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.DigestReport;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.ReplicaMessages.ReplicaDeleted;
 import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
@@ -62,12 +66,15 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
     private final LostRangeReporter lostRangeReporter;
+    private final RecoverySurveyor surveyor;
+    private final RangeReconciler reconciler;
     private final BlockedReplicaReporter blockedReplicaReporter = new BlockedReplicaReporter();
     private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
     private final List<Runnable> startTasks = new ArrayList<>();
     private List<Replica> flushQueue = new ArrayList<>();
     private Supplier<List<String>> clusterNodeIds = List::of;
+    private RecoveryDirectory directory = RecoveryDirectory.EMPTY;
     private @Nullable NodeStore store;
     private @Nullable RaftChannel channel;
     private @Nullable RecoveryController recovery;
@@ -92,11 +99,19 @@ public final class ReplicaHost implements ReplicaRegistry {
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
         lostRangeReporter = new LostRangeReporter(environment.nodeId());
+        surveyor = new RecoverySurveyor(
+                this, () -> directory, () -> getRecovery().acceptsDataLoss(), snapshotSender::offerAppliedState);
+        reconciler = new RangeReconciler(surveyor, () -> directory, environment.random());
     }
 
     /** Supplies the sorted IDs from which witnesses outside the replica groups are chosen. Must precede {@link #start}. */
     public void setClusterNodeIds(Supplier<List<String>> clusterNodeIds) {
         this.clusterNodeIds = clusterNodeIds;
+    }
+
+    /** Must precede {@link #start}. */
+    public void setDirectory(RecoveryDirectory directory) {
+        this.directory = directory;
     }
 
     /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
@@ -122,6 +137,9 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
         registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
+        registerHandler(ReplicaDeleted.class, (_, deleted) -> handleDeletedReplica(deleted));
+        registerHandler(RecoveryRequest.class, surveyor::handleRequest);
+        registerHandler(RecoveryReply.class, surveyor::handleReply);
         transport.addDisconnectListener(this::handleDisconnect);
         StoreLoader.loadStore(environment, segmentFiles, stored -> openStore(stored, activator));
     }
@@ -386,6 +404,11 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     @Override
+    public RecoveryGate createRecoveryGate(Replica replica) {
+        return reconciler.createGate(replica);
+    }
+
+    @Override
     public boolean isWaitingForWitness(Replica replica) {
         return getRecovery().findAwaitedWitness(replica) != null;
     }
@@ -451,6 +474,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private void tickReplicas() {
         boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
         getRecovery().handleTick();
+        reconciler.handleTick();
         for (Replica replica : replicas.values()) {
             replica.tick(isDiskStalled || isStopping);
         }
@@ -461,7 +485,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         if (tickCount++ % Replica.TICKS_PER_SECOND == 0) {
             getRecovery().reportPosition();
             getStore().writePeerPositions();
-            blockedReplicaReporter.checkReplicas(replicas.values(), getRecovery());
+            blockedReplicaReporter.checkReplicas(replicas.values(), getRecovery(), reconciler);
             memory.checkFreeDiskSpace(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
         }
@@ -496,9 +520,21 @@ public final class ReplicaHost implements ReplicaRegistry {
         boolean isSplitPending = replica == null
                 && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
                 && findReplicaContaining(rangeId << IdInterval.CHUNK_BITS) != null;
-        if (!isSplitPending && !getStore().isRemoved(rangeId, envelope.recipientId())) {
+        if (getStore().isRemoved(rangeId, envelope.recipientId())) {
+            if (envelope.message() instanceof RaftMessage.VoteRequest) {
+                transport.send(
+                        senderNodeId, Transport.Lane.REPLICATION, new ReplicaDeleted(rangeId, envelope.recipientId()));
+            }
+        } else if (!isSplitPending) {
             transport.send(
                     senderNodeId, Transport.Lane.REPLICATION, new ReplicaMissing(rangeId, envelope.recipientId()));
+        }
+    }
+
+    private void handleDeletedReplica(ReplicaDeleted deleted) {
+        Replica replica = replicas.get(deleted.rangeId());
+        if (replica != null) {
+            reconciler.recordDeletion(replica, deleted.replicaId());
         }
     }
 

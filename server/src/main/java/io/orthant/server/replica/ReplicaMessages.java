@@ -13,7 +13,10 @@ public final class ReplicaMessages {
             SnapshotOffer.class,
             ChunkRequest.class,
             ChunkResponse.class,
-            DigestReport.class);
+            DigestReport.class,
+            ReplicaDeleted.class,
+            RecoveryMessages.RecoveryRequest.class,
+            RecoveryMessages.RecoveryReply.class);
 
     /**
      * The Raft messages of all ranges from one node to another, with the evidence that reveals a rolled-back disk.
@@ -31,6 +34,9 @@ public final class ReplicaMessages {
 
     /** {@code descriptor} is acknowledged, and the recipient is not one of its members. */
     public record ReplicaRemoved(RangeDescriptor descriptor) {}
+
+    /** The reply to a vote request. The sender has deleted that replica after its removal, and never holds it again. */
+    public record ReplicaDeleted(long rangeId, int replicaId) {}
 
     /** The recipient may fetch the files of {@code image}. */
     public record SnapshotOffer(int recipientId, long senderTerm, RangeImage image) {}

@@ -80,6 +80,16 @@ public record RestoreFence(long claimedEpoch, long endedEpoch, long loadingEpoch
         };
     }
 
+    /**
+     * Returns the fence of a range that may have lost steps. If it is closed, its data may be incomplete, so a new epoch takes it
+     * over: no attempt can then open it as restored.
+     */
+    RestoreFence interruptLoading() {
+        return isOpen()
+                ? this
+                : new RestoreFence(claimedEpoch + 1, endedEpoch, claimedEpoch + 1, restoredEpoch, backupHash);
+    }
+
     /** Returns whether the change to {@code next} gives up the restore that was loading the range. */
     boolean discardsData(RestoreFence next) {
         return !isOpen() && loadingEpoch != next.loadingEpoch && loadingEpoch != next.restoredEpoch;

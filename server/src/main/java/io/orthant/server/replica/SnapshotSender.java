@@ -77,13 +77,26 @@ final class SnapshotSender {
         // An image from before a split could overlap the recipient's other replicas, and an older one may not name it.
         if (image == null
                 || image.descriptor().getGeneration() != replica.getDescriptor().getGeneration()) {
-            waitingForImage
-                    .computeIfAbsent(replica.getRangeId(), _ -> new LinkedHashSet<>())
-                    .add(member);
-            checkpointer.requestCheckpoint(replica);
+            offerNextImage(replica, member);
         } else {
             sendOffer(replica, image, member);
         }
+    }
+
+    /** Like {@link #offerSnapshot}, for a member that has no leader from which it could get the entries after the image. */
+    void offerAppliedState(Replica replica, Member member) {
+        if (replica.getPersistence().getImageIndex() < replica.getAppliedIndex()) {
+            offerNextImage(replica, member);
+        } else {
+            offerSnapshot(replica, member);
+        }
+    }
+
+    private void offerNextImage(Replica replica, Member member) {
+        waitingForImage
+                .computeIfAbsent(replica.getRangeId(), _ -> new LinkedHashSet<>())
+                .add(member);
+        checkpointer.requestCheckpoint(replica);
     }
 
     void handleNewImage(Replica replica) {

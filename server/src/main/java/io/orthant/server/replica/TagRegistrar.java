@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of the first range's state machine that orders and decides the operations on whole tags. */
 final class TagRegistrar {
+    /** Covers the IDs that a lost history has issued, and that no range has seen yet. */
+    private static final long SKIPPED_ID_COUNT = 1L << 32;
+
     private final ProducerTable producers;
     private TagOperationRegistry registry;
 
@@ -47,6 +50,13 @@ final class TagRegistrar {
                 yield 0;
             }
         };
+    }
+
+    /** Continues far above {@code knownId} and above all IDs that this log has issued, and returns the last skipped ID. */
+    long skipIds(long knownId) {
+        long lastId = Math.max(registry.lastId(), knownId) + SKIPPED_ID_COUNT;
+        registry = new TagOperationRegistry(lastId, registry.openOperations(), registry.recentOutcomes());
+        return lastId;
     }
 
     private long encodeDecision(Decision.Status status) {

@@ -14,6 +14,7 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The part of every range's state machine that stages operations on whole tags, and switches to their results. */
 final class TagStager {
@@ -48,12 +49,18 @@ final class TagStager {
     /** Returns the reply that {@link TagStep.Stage} describes. */
     long stageOperation(TagStep.Stage step) {
         if (versions.isResolved(step.operationId())) {
-            return 0;
+            return TagStep.NOT_APPLIED;
         }
         TagOperation operation = step.operation();
-        if (versions.findStaged(step.operationId()) == null) {
-            versions = versions.withStaged(
-                    new TagChange(step.operationId(), operation.targets(), operation instanceof TagOperation.Replace));
+        TagChange change =
+                new TagChange(step.operationId(), operation.targets(), operation instanceof TagOperation.Replace);
+        if (!versions.staged().contains(change)) {
+            // The locks rule out both cases, unless the first range or this one has lost entries.
+            if (versions.staged().stream().anyMatch(other -> blocksStaging(other, change))) {
+                return TagStep.NOT_APPLIED;
+            }
+            abortOperations(other -> other.targets().overlaps(change.targets()));
+            versions = versions.withStaged(change);
             switch (operation) {
                 case TagOperation.Save save ->
                     store.stageTag(save.tag(), Plan.compile(ExpressionParser.parse(save.expression())));
@@ -69,7 +76,8 @@ final class TagStager {
         };
     }
 
-    void stageMembers(TagStep.StageMembers step) {
+    /** Returns 0 or {@link TagStep#NOT_APPLIED}. */
+    long stageMembers(TagStep.StageMembers step) {
         TagChange change = versions.findStaged(step.operationId());
         if (change != null) {
             UpdateBatch batch = UpdateBatch.wrap(step.batch());
@@ -77,23 +85,64 @@ final class TagStager {
             store.stageAdditions(batch, tag -> tag, tag -> List.of(change.getMaskTag(tag), deletedUsersTag));
             store.stageAdditions(batch, _ -> change.getNewUsersTag(), _ -> List.of(deletedUsersTag));
         }
+        return change == null ? TagStep.NOT_APPLIED : 0;
     }
 
-    void resolveOperation(TagStep.Resolve step) {
+    /** Returns 0 or {@link TagStep#NOT_APPLIED}. */
+    long resolveOperation(TagStep.Resolve step) {
+        long reply = 0;
         TagChange change = versions.findStaged(step.operationId());
         if (change != null && step.isCommitted()) {
             store.switchToStaged(change.toSwitch());
+            discardAuxiliaryTags(change);
             versions = versions.withSwitched(change);
+        } else if (change != null) {
+            abortOperations(change::equals);
         } else if (!versions.isResolved(step.operationId())) {
-            if (change != null) {
-                store.discardStaged(change.targets());
-            }
             versions = versions.withResolved(step.operationId());
+            reply = step.isCommitted() ? TagStep.NOT_APPLIED : 0;
         }
-        if (change != null && change.addsUsers()) {
+        // No further step comes for a completed operation. It is still staged only if its resolution was lost.
+        long completedId = Math.max(step.completedId(), versions.completedId());
+        abortOperations(other -> other.operationId() <= completedId);
+        versions = versions.withCompletedId(completedId);
+        return reply;
+    }
+
+    /** After a loss of entries, a staged replace may lack members. Its later steps then reply {@link TagStep#NOT_APPLIED}. */
+    void discardReplacements() {
+        for (TagChange change : versions.staged()) {
+            if (change.addsUsers()) {
+                discardCopies(change);
+                versions = versions.withoutStaged(change.operationId());
+            }
+        }
+    }
+
+    private static boolean blocksStaging(TagChange staged, TagChange change) {
+        return staged.operationId() == change.operationId()
+                || (staged.operationId() > change.operationId()
+                        && staged.targets().overlaps(change.targets()));
+    }
+
+    private void abortOperations(Predicate<TagChange> filter) {
+        for (TagChange change : versions.staged()) {
+            if (filter.test(change)) {
+                discardCopies(change);
+                versions = versions.withResolved(change.operationId());
+            }
+        }
+    }
+
+    private void discardCopies(TagChange change) {
+        store.discardStaged(change.targets());
+        discardAuxiliaryTags(change);
+    }
+
+    private void discardAuxiliaryTags(TagChange change) {
+        if (change.addsUsers()) {
             store.discardStaged(TagSet.ofPrefix(change.getAuxiliaryPrefix()));
         }
-        versions = versions.withCompletedId(step.completedId());
     }
 
     /**

@@ -41,6 +41,13 @@ final class ReplicaInvariants {
         });
     }
 
+    /** A range that has lost committed entries uses their indexes again, and the terms that no node remembers. */
+    void clearHistory() {
+        leadersByTerm.clear();
+        contentsByIndex.clear();
+        checkedIndexes.clear();
+    }
+
     /** Compares the content of each replica with that of every replica that was seen at the same index. */
     void checkNode(SimulatedNode node) {
         for (LocalReplica replica : node.getReplicas()) {

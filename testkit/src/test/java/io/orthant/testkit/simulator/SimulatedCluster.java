@@ -52,6 +52,7 @@ final class SimulatedCluster {
     private final Simulation simulation;
     private final Map<String, SimulatedNode> nodesById = new HashMap<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<SimulatedNode> spareNodes = new ArrayList<>();
     private final ReplicaInvariants invariants = new ReplicaInvariants();
 
     SimulatedCluster(long seed, Settings settings) {
@@ -59,18 +60,25 @@ final class SimulatedCluster {
     }
 
     SimulatedCluster(long seed, Settings settings, IntFunction<String> zoneOfIndex) {
+        this(seed, settings, zoneOfIndex, settings.nodeCount);
+    }
+
+    /** The nodes after the first {@code founderCount} are no part of the cluster until {@link #addNode} starts them. */
+    SimulatedCluster(long seed, Settings settings, IntFunction<String> zoneOfIndex, int founderCount) {
         simulation = new Simulation(seed, WireFormat.CODEC);
         simulation.getNetwork().requireJoin();
         List<SimulatedMachine> machines = IntStream.rangeClosed(1, settings.nodeCount)
                 .mapToObj(number -> simulation.addMachine("n" + number))
                 .toList();
-        List<String> seedAddresses =
-                machines.stream().limit(3).map(SimulatedMachine::getAddress).toList();
+        List<String> seedAddresses = machines.stream()
+                .limit(Math.min(3, founderCount))
+                .map(SimulatedMachine::getAddress)
+                .toList();
         for (SimulatedMachine machine : machines) {
             PlacementOptions placement = new PlacementOptions(
                     machine.getAddress(),
                     "http://" + machine.getNodeId(),
-                    zoneOfIndex.apply(nodes.size()),
+                    zoneOfIndex.apply(nodesById.size()),
                     seedAddresses,
                     settings.rangeBytes,
                     settings.isPlacementAutomatic);
@@ -81,7 +89,7 @@ final class SimulatedCluster {
                             placement, false, settings.usesRelays, TokenRegistry.hashToken(BOOTSTRAP_TOKEN)),
                     settings.heapBytes,
                     invariants::watchNode);
-            nodes.add(node);
+            (nodes.size() < founderCount ? nodes : spareNodes).add(node);
             nodesById.put(node.getNodeId(), node);
         }
     }
@@ -100,6 +108,36 @@ final class SimulatedCluster {
 
     SimulatedNode drawNode(RandomGenerator random) {
         return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    boolean hasSpareNode() {
+        return !spareNodes.isEmpty();
+    }
+
+    /** Starts the next spare node, which joins through its seeds. */
+    SimulatedNode addNode() {
+        SimulatedNode node = spareNodes.removeFirst();
+        nodes.add(node);
+        node.start();
+        return node;
+    }
+
+    /** Heals all links, and then cuts those between {@code side} and the other nodes. */
+    void separateNodes(List<SimulatedNode> side) {
+        simulation.getNetwork().healLinks();
+        for (SimulatedNode inside : side) {
+            for (SimulatedNode outside : nodes) {
+                if (!side.contains(outside)) {
+                    simulation.getNetwork().cutLink(inside.getNodeId(), outside.getNodeId());
+                    simulation.getNetwork().cutLink(outside.getNodeId(), inside.getNodeId());
+                }
+            }
+        }
+    }
+
+    /** See {@link ReplicaInvariants#clearHistory}. */
+    void clearReplicaHistory() {
+        invariants.clearHistory();
     }
 
     /** Starts all nodes and founds the cluster. */

@@ -32,9 +32,9 @@ final class SimulatedNode {
 
     private final Simulation simulation;
     private final SimulatedMachine machine;
-    private final NodeCore.Options options;
     private final long heapBytes;
     private final Consumer<SimulatedNode> startListener;
+    private NodeCore.Options options;
     private @Nullable NodeCore core;
 
     SimulatedNode(
@@ -91,6 +91,14 @@ final class SimulatedNode {
             process.getEnvironment().loop().execute(core::start);
             startListener.accept(this);
         }
+    }
+
+    /** Restarts the process. This and all later starts have {@code --accept-data-loss} if {@code acceptsDataLoss} is true. */
+    void restart(boolean acceptsDataLoss) {
+        options = new NodeCore.Options(
+                options.placement(), acceptsDataLoss, options.usesRelays(), options.adminTokenHash());
+        machine.killProcess();
+        start();
     }
 
     void pause() {

@@ -34,6 +34,7 @@ public final class TagCoordinator {
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final TagRecovery recovery;
+    private final TagReconciler reconciler;
 
     public TagCoordinator(
             Environment environment, LocalReplicas replicas, QueryCoordinator queries, WriteCoordinator writes) {
@@ -41,11 +42,13 @@ public final class TagCoordinator {
         this.queries = queries;
         this.writes = writes;
         recovery = new TagRecovery(environment.loop(), replicas, new TagFinisher(writes));
+        reconciler = new TagReconciler(environment.loop(), replicas, writes);
     }
 
     /** Only the event loop may call it. */
     public void start() {
         recovery.start();
+        reconciler.start();
     }
 
     /**

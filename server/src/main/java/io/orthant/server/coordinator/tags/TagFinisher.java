@@ -23,15 +23,26 @@ final class TagFinisher {
                 .thenApply(Decision::decode);
     }
 
-    /** Completes once every range has resolved the operation; the locks are released in the background. */
-    CompletableFuture<Void> finishOperation(long operationId, Decision decision, WriteOptions options) {
+    /** Aborts the operation unless it is committed, and finishes it. No client waits for that. */
+    CompletableFuture<Void> abortOperation(long operationId) {
+        return decideOperation(operationId, false, BACKGROUND)
+                .thenCompose(decision -> finishOperation(operationId, decision, BACKGROUND))
+                .thenAccept(_ -> {});
+    }
+
+    /**
+     * Completes once every range has resolved the operation; the locks are released in the background. The result is false if the
+     * operation is committed, and a range has lost its staged copy.
+     */
+    CompletableFuture<Boolean> finishOperation(long operationId, Decision decision, WriteOptions options) {
         if (!decision.isCommitted() && decision.status() != Decision.Status.ABORTED) {
-            return CompletableFuture.allOf();
+            return CompletableFuture.completedFuture(true);
         }
         return writes.applyTagStep(
                         new TagStep.Resolve(operationId, decision.isCommitted(), decision.completedId()), options)
-                .thenAccept(_ -> {
+                .thenApply(reply -> {
                     var _ = writes.applyTagStep(new TagStep.Finish(operationId), BACKGROUND);
+                    return reply >= 0;
                 });
     }
 
@@ -42,6 +53,7 @@ final class TagFinisher {
     /** Aborts an undecided operation that still has {@code renewalCount}, and finishes the operation if it is decided. */
     CompletableFuture<Void> finishIfExpired(long operationId, long renewalCount, WriteOptions options) {
         return writes.applyTagStep(new TagStep.Expire(operationId, renewalCount), options)
-                .thenCompose(reply -> finishOperation(operationId, Decision.decode(reply), options));
+                .thenCompose(reply -> finishOperation(operationId, Decision.decode(reply), options))
+                .thenAccept(_ -> {});
     }
 }

@@ -37,6 +37,9 @@ final class TagTransaction {
     private volatile long deadlineNanos;
     private volatile boolean isRenewing = true;
 
+    /** A range has not applied a staging step, so this attempt must not commit. Another attempt may have done so already. */
+    private volatile boolean isStagingIncomplete;
+
     TagTransaction(Environment environment, WriteCoordinator writes, TagOperation operation, WriteOptions options) {
         this.environment = environment;
         this.loop = environment.loop();
@@ -94,7 +97,11 @@ final class TagTransaction {
         return writes.applyTagStep(
                         new TagStep.StageMembers(admission.operationId(), batch.getBytes()),
                         WriteOptions.withTimeout(options.timeout()))
-                .thenAccept(_ -> {})
+                .thenAccept(reply -> {
+                    if (recordStagingReply(reply) < 0) {
+                        throw createAbortError();
+                    }
+                })
                 .exceptionallyCompose(TagFailure.REJECTED::translateFailure);
     }
 
@@ -106,7 +113,7 @@ final class TagTransaction {
         if (admission.operationId() == 0) {
             return CompletableFuture.completedFuture(false);
         }
-        return finisher.decideOperation(admission.operationId(), true, getRemainingTimeout())
+        return finisher.decideOperation(admission.operationId(), !isStagingIncomplete, getRemainingTimeout())
                 .exceptionallyCompose(TagFailure.UNKNOWN::translateFailure)
                 .thenCompose(this::applyDecision)
                 .whenComplete((_, _) -> isRenewing = false);
@@ -116,9 +123,7 @@ final class TagTransaction {
     void abortOperation() {
         if (!isEnding.getAndSet(true) && isAdmitted()) {
             isRenewing = false;
-            var _ = finisher.decideOperation(admission.operationId(), false, TagFinisher.BACKGROUND)
-                    .thenCompose(decision ->
-                            finisher.finishOperation(admission.operationId(), decision, TagFinisher.BACKGROUND));
+            var _ = finisher.abortOperation(admission.operationId());
         }
     }
 
@@ -175,11 +180,19 @@ final class TagTransaction {
     private CompletableFuture<Long> stageInAllRanges() {
         // With the client's producer, each range orders the operation among that producer's other requests.
         return writes.applyTagStep(
-                new TagStep.Stage(admission.operationId(), operation),
-                new WriteOptions(
-                        options.producerId(),
-                        options.sequence(),
-                        getRemainingTimeout().timeout()));
+                        new TagStep.Stage(admission.operationId(), operation),
+                        new WriteOptions(
+                                options.producerId(),
+                                options.sequence(),
+                                getRemainingTimeout().timeout()))
+                .thenApply(this::recordStagingReply);
+    }
+
+    private long recordStagingReply(long reply) {
+        if (reply < 0) {
+            isStagingIncomplete = true;
+        }
+        return reply;
     }
 
     private CompletableFuture<Long> handleStagingFailure(Throwable failure) {
@@ -201,15 +214,29 @@ final class TagTransaction {
     private CompletableFuture<Boolean> applyDecision(Decision decision) {
         if (decision.isCommitted()) {
             return finisher.finishOperation(admission.operationId(), decision, getRemainingTimeout())
-                    .thenApply(_ -> decision.status() == Decision.Status.COMMITTED)
-                    .exceptionallyCompose(TagFailure.COMMITTED::translateFailure);
+                    .exceptionallyCompose(TagFailure.COMMITTED::translateFailure)
+                    .thenApply(isInAllRanges -> {
+                        if (!isInAllRanges) {
+                            // Not retryable: a repetition with the same sequence would count as committed.
+                            throw new OrthantException(
+                                    ErrorCode.CONFLICT,
+                                    "after an accepted loss of data, the operation took effect in some ranges only;"
+                                            + " send it again as a new request");
+                        }
+                        return decision.status() == Decision.Status.COMMITTED;
+                    });
         }
         var _ = finisher.finishOperation(admission.operationId(), decision, TagFinisher.BACKGROUND);
         TagFailure outcome = decision.status() == Decision.Status.ABORTED ? TagFailure.REJECTED : TagFailure.UNKNOWN;
-        return outcome.translateFailure(new OrthantException(
+        return outcome.translateFailure(createAbortError());
+    }
+
+    private OrthantException createAbortError() {
+        return new OrthantException(
                 ErrorCode.TIMEOUT,
                 "node " + environment.nodeId()
-                        + " was silent for too long, or a later request of the producer took over"));
+                        + " was silent for too long, or a later request of the producer took over, or an accepted loss"
+                        + " of data ended the operation");
     }
 
     WriteOptions getRemainingTimeout() {

@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
  * {@link StageMembers}, which relies on the deduplication of writes.
  */
 public sealed interface TagStep {
+    /**
+     * A range's reply to a {@link Stage}, a {@link StageMembers} or a committing {@link Resolve} that had no effect there. It
+     * outweighs any count, so the sum of the replies of all ranges is negative.
+     */
+    long NOT_APPLIED = -(1L << 44);
+
     /** A step that goes to the first range only, which holds the {@link TagOperationRegistry}. */
     sealed interface RegistryStep extends TagStep {}
 

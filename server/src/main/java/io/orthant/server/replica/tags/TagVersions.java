@@ -94,17 +94,19 @@ public record TagVersions(
 
     /** Returns the state in which the operation is not staged, and cannot be staged again. */
     public TagVersions withResolved(long operationId) {
+        return withoutStaged(operationId, append(resolvedIds, operationId));
+    }
+
+    /** Returns the state in which the operation is neither staged nor resolved. */
+    public TagVersions withoutStaged(long operationId) {
+        return withoutStaged(operationId, resolvedIds);
+    }
+
+    private TagVersions withoutStaged(long operationId, List<Long> newResolvedIds) {
         List<TagChange> others = staged.stream()
                 .filter(change -> change.operationId() != operationId)
                 .toList();
-        return new TagVersions(
-                completedId,
-                forgottenId,
-                others,
-                append(resolvedIds, operationId),
-                idsByTag,
-                idsByPrefix,
-                userAddingIds);
+        return new TagVersions(completedId, forgottenId, others, newResolvedIds, idsByTag, idsByPrefix, userAddingIds);
     }
 
     /** Raises {@code completedId}, and deletes the oldest completed records beyond {@link #MAX_RECORD_COUNT}. */

@@ -1,0 +1,38 @@
+package io.orthant.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's veto over an election whose winner may lack committed entries, because the intact voters that grant it do not
+ * intersect every majority. State outside the group may depend on those entries.
+ */
+public interface RecoveryGate {
+    /** For a group on which no other state depends. */
+    RecoveryGate OPEN = new RecoveryGate() {
+        @Override
+        public boolean isRemoved(int replicaId) {
+            return false;
+        }
+
+        @Override
+        public FirstEntry requestFirstEntry() {
+            return FirstEntry.EMPTY;
+        }
+    };
+
+    /**
+     * The first entry of a term. No recovering replica counts toward a read before it has committed that entry.
+     *
+     * @param configuration must have only voters that have granted the election
+     */
+    record FirstEntry(@Nullable Configuration configuration, byte[] payload) {
+        static final FirstEntry EMPTY = new FirstEntry(null, new byte[0]);
+    }
+
+    /** Returns whether a committed entry that the local log lacks has removed this voter, which therefore never votes. */
+    boolean isRemoved(int replicaId);
+
+    /** Returns null while the candidate must not lead. The candidate repeats the call at each tick. */
+    @Nullable
+    FirstEntry requestFirstEntry();
+}

@@ -1,0 +1,213 @@
+package io.orthant.server.replica;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Configuration;
+import io.orthant.raft.Member;
+import io.orthant.server.replica.Command.LostSplit;
+import io.orthant.server.replica.RecoveryMessages.DirectoryState;
+import io.orthant.server.replica.RecoveryMessages.HostedReplica;
+import io.orthant.server.replica.RecoveryMessages.KnownRange;
+import io.orthant.server.replica.RecoveryMessages.RecoveryReply;
+import io.orthant.server.replica.RecoveryMessages.WaitingReplica;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Compares one replica's log with the replies of all nodes, and decides whether and how its range continues from that log. */
+final class ReconciliationPlanner {
+    /** The margins cover values that no reply shows: those in delayed messages, or on a node that no member knows. */
+    private static final long GENERATION_MARGIN = 1 << 20;
+
+    private static final int REPLICA_ID_MARGIN = 1 << 10;
+
+    /** Two recoveries from the same log must not issue the same operation IDs. */
+    private static final long MAX_OPERATION_ID_OFFSET = 1L << 32;
+
+    sealed interface Plan {}
+
+    /** @param cause completes a sentence about the replicas of some ranges */
+    record Refusal(String cause) implements Plan {}
+
+    /** @param knownTerm the leader's term must be higher */
+    record Approval(@Nullable Configuration configuration, Command.Reconcile command, long knownTerm) implements Plan {}
+
+    private final LogSummary log;
+    private final Map<String, RecoveryReply> replies;
+    private final OperationEvidence operations;
+
+    /** The routes and the replicas' descriptors of this range, and of the ranges that were split from it. */
+    private final List<KnownRange> knownRanges = new ArrayList<>();
+
+    private final List<HostedReplica> replicas = new ArrayList<>();
+    private final NavigableSet<Long> lostBounds = new TreeSet<>();
+    private final Set<Long> preservedRangeIds = new TreeSet<>();
+
+    /** @param operations the evidence of all {@code replies} */
+    ReconciliationPlanner(LogSummary log, Map<String, RecoveryReply> replies, OperationEvidence operations) {
+        this.log = log;
+        this.replies = replies;
+        this.operations = operations;
+        WaitingReplica waiting = log.toWaitingReplica();
+        for (RecoveryReply reply : replies.values()) {
+            reply.directory().routes().stream()
+                    .filter(route -> waiting.covers(route.descriptor().getRangeId()))
+                    .forEach(knownRanges::add);
+            reply.replicas().stream()
+                    .filter(replica -> waiting.covers(getRangeId(replica)))
+                    .forEach(replicas::add);
+            reply.tombstones().keySet().stream()
+                    .filter(waiting::covers)
+                    .forEach(rangeId -> addBound(rangeId << IdInterval.CHUNK_BITS));
+            preservedRangeIds.addAll(reply.preservedRangeIds());
+        }
+        replicas.forEach(replica -> knownRanges.add(replica.range()));
+        for (KnownRange range : knownRanges) {
+            addBound(range.descriptor().interval().firstId());
+            addBound(range.descriptor().interval().lastId() + 1);
+        }
+    }
+
+    Plan createPlan(RandomGenerator random) {
+        Configuration newest = findNewestConfiguration(log.getRangeId());
+        if (isRemoved(log.configuration(), newest, log.replicaId())) {
+            return new Refusal("were removed from their ranges, and wait to be deleted");
+        }
+        for (Map.Entry<String, RecoveryReply> reply : replies.entrySet()) {
+            if (reply.getValue().replicas().stream()
+                    .anyMatch(replica -> getRangeId(replica) == log.getRangeId()
+                            && replica.appliedEntry().isAfter(log.lastEntry()))) {
+                return new Refusal("wait for the newer log on node " + reply.getKey());
+            }
+        }
+        boolean acceptsDataLoss = isAcceptedBy(log.configuration()) || isAcceptedBy(newest);
+        String loss = acceptsDataLoss ? null : findLoss(newest);
+        if (loss != null) {
+            return new Refusal("lack " + loss + " that other nodes know of, so they have lost acknowledged writes."
+                    + " Restore a backup, or restart one of their nodes with --accept-data-loss");
+        }
+        if (replicas.stream().anyMatch(this::isObsoleteRightHalf)) {
+            return new Refusal("wait for the deletion of a removed replica inside their bounds");
+        }
+        long knownTerm = knownRanges.stream().mapToLong(KnownRange::term).max().orElse(0);
+        return new Approval(
+                acceptsDataLoss ? createConfiguration(newest) : null,
+                createCommand(acceptsDataLoss, random),
+                knownTerm);
+    }
+
+    /** Returns whether {@code committed} is at least as new as {@code local}, and lacks the replica. */
+    static boolean isRemoved(Configuration local, Configuration committed, int replicaId) {
+        return committed.generation() >= local.generation() && committed.hasRemoved(replicaId);
+    }
+
+    private void addBound(long firstId) {
+        if (firstId != log.interval().firstId() && log.interval().contains(firstId)) {
+            lostBounds.add(firstId);
+        }
+    }
+
+    private Configuration findNewestConfiguration(long rangeId) {
+        return knownRanges.stream()
+                .map(KnownRange::descriptor)
+                .filter(descriptor -> descriptor.getRangeId() == rangeId)
+                .map(RangeDescriptor::configuration)
+                .max(Comparator.comparingLong(Configuration::generation))
+                .orElse(log.configuration());
+    }
+
+    private boolean hasTombstone(Member member) {
+        RecoveryReply reply = replies.get(member.nodeId());
+        return reply != null && member.replicaId() <= reply.tombstones().getOrDefault(log.getRangeId(), 0);
+    }
+
+    private boolean isAcceptedBy(Configuration configuration) {
+        return configuration.members().stream()
+                .map(member -> replies.get(member.nodeId()))
+                .anyMatch(reply -> reply != null && reply.acceptsDataLoss());
+    }
+
+    /** Newer metadata is no loss, since the command restores it. */
+    private @Nullable String findLoss(Configuration newest) {
+        if (!lostBounds.isEmpty()) {
+            return "a split";
+        }
+        if ((newest.generation() >= log.configuration().generation() && !newest.equals(log.configuration()))
+                || log.configuration().members().stream().anyMatch(this::hasTombstone)) {
+            return "a change of replicas";
+        }
+        return operations.findLostOperation(log).isPresent() ? "a save, replace or drop" : null;
+    }
+
+    /** Such a replica neither keeps its range alive, nor may it meet a new replica that has its ID. */
+    private boolean isObsoleteRightHalf(HostedReplica replica) {
+        return getRangeId(replica) != log.getRangeId()
+                && replicas.stream()
+                        .filter(other -> getRangeId(other) == getRangeId(replica))
+                        .allMatch(other ->
+                                findNewestConfiguration(getRangeId(other)).hasRemoved(other.replicaId()));
+    }
+
+    private Configuration createConfiguration(Configuration newest) {
+        Configuration own = log.configuration();
+        long generation = own.generation();
+        int nextReplicaId = own.nextReplicaId();
+        for (KnownRange range : knownRanges) {
+            generation = Math.max(generation, range.descriptor().getGeneration());
+            nextReplicaId =
+                    Math.max(nextReplicaId, range.descriptor().configuration().nextReplicaId());
+        }
+        // The node of a removed member has a tombstone, and refuses that replica ID for good.
+        List<Member> members = own.members().stream()
+                .filter(member -> !isRemoved(own, newest, member.replicaId()) && !hasTombstone(member))
+                .toList();
+        return new Configuration(
+                generation + GENERATION_MARGIN, members, Math.addExact(nextReplicaId, REPLICA_ID_MARGIN));
+    }
+
+    private Command.Reconcile createCommand(boolean acceptsDataLoss, RandomGenerator random) {
+        long operationId = 0;
+        if (log.isFirstRange()) {
+            operationId = operations.lastId() + random.nextLong(MAX_OPERATION_ID_OFFSET);
+        } else if (acceptsDataLoss && !log.interval().isEmpty()) {
+            operationId = operations.lastId();
+        }
+        List<LostSplit> lostSplits = lostBounds.stream()
+                .map(atId -> new LostSplit(atId, !hasReplicaContaining(atId)))
+                .toList();
+        if (!log.interval().isEmpty()) {
+            return new Command.Reconcile(acceptsDataLoss, lostSplits, operationId, 0, Map.of());
+        }
+        DirectoryState newest = replies.values().stream()
+                .map(RecoveryReply::directory)
+                .max(Comparator.comparingLong(DirectoryState::metadataVersion))
+                .orElseThrow();
+        return new Command.Reconcile(
+                acceptsDataLoss, lostSplits, operationId, newest.metadataVersion(), new TreeMap<>(newest.metadata()));
+    }
+
+    /** If the newest replica of a right half lacks a later split, that half repeats the split in its own recovery. */
+    private boolean hasReplicaContaining(long userId) {
+        Map<Long, RangeDescriptor> newestByRangeId = new TreeMap<>();
+        for (HostedReplica replica : replicas) {
+            newestByRangeId.merge(
+                    getRangeId(replica),
+                    replica.range().descriptor(),
+                    (known, other) -> known.getGeneration() >= other.getGeneration() ? known : other);
+        }
+        newestByRangeId.remove(log.getRangeId());
+        return preservedRangeIds.contains(RangeDescriptor.toRangeId(userId))
+                || newestByRangeId.values().stream()
+                        .anyMatch(descriptor -> descriptor.interval().contains(userId));
+    }
+
+    private static long getRangeId(HostedReplica replica) {
+        return replica.range().descriptor().getRangeId();
+    }
+}

@@ -1,0 +1,359 @@
+package io.orthant.testkit.simulator;
+
+import static io.orthant.testkit.simulator.Scenario.RIGHT_HALF;
+import static io.orthant.testkit.simulator.Scenario.RIGHT_RANGE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.raft.RaftMessage;
+import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.tags.TagReplacement;
+import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.node.NodeCore;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.security.Role;
+import io.orthant.server.simulated.SimulatedDisk;
+import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A range continues from an older log than other nodes know. All writes after that must take effect. */
+class DataLossScenarioTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final WriteOptions OPTIONS = WriteOptions.withTimeout(TIMEOUT);
+    private static final long RIGHT_ID = RIGHT_HALF.firstId();
+    private static final List<String> LEFT_NODE_IDS = List.of("n1", "n2", "n3");
+    private static final List<String> RIGHT_NODE_IDS = List.of("n4", "n5", "n6");
+
+    private final Scenario scenario = new Scenario();
+
+    @Test
+    void operationsReachAllRangesAfterTheFirstRangeLostSome() {
+        splitAndMoveRightHalf();
+        addUsers("source", 1, RIGHT_ID);
+        addUsers("dropped", 2, RIGHT_ID + 2);
+        addUsers("replaced", 3, RIGHT_ID + 3);
+        stopNode("n3");
+        for (int index = 0; index < 5; index++) {
+            saveTag("lost", "source");
+        }
+        acceptLoss("n1", "n2");
+
+        assertThat(saveTag("saved", "source")).isEqualTo(2);
+        dropTag("dropped");
+        awaitResult(ModelWrite.replaceTag(getCore(), "replaced", createAddition("replaced", 4, RIGHT_ID + 4), OPTIONS));
+        assertThat(listUsers("saved")).containsExactly(1, RIGHT_ID);
+        assertThat(listUsers("dropped")).isEmpty();
+        assertThat(listUsers("replaced")).containsExactly(4, RIGHT_ID + 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tagOfALostSaveIsReadableWithoutAnotherOperation(boolean losesFirstRange) {
+        splitAndMoveRightHalf();
+        addUsers("source", 1, RIGHT_ID);
+        List<String> nodeIds = losesFirstRange ? LEFT_NODE_IDS : RIGHT_NODE_IDS;
+        stopNode(nodeIds.get(2));
+        scenario.runForMillis(2000);
+        saveTag("lost", "source");
+        acceptLoss(nodeIds.get(0), nodeIds.get(1));
+        assertThat(listUsers("lost")).containsExactly(losesFirstRange ? RIGHT_ID : 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rangeRepeatsALostSplit(boolean movesRightHalf) {
+        addUsers("a", 1, RIGHT_ID);
+        stopNode("n3");
+        scenario.splitRange(RIGHT_RANGE_ID);
+        if (movesRightHalf) {
+            moveRightHalf();
+        }
+        addUsers("a", 2, RIGHT_ID + 2);
+        acceptLoss("n1", "n2");
+
+        addUsers("a", 3, RIGHT_ID + 3);
+        assertThat(listUsers("a"))
+                .containsExactly(
+                        movesRightHalf
+                                ? new long[] {1, 3, RIGHT_ID, RIGHT_ID + 2, RIGHT_ID + 3}
+                                : new long[] {1, 3, RIGHT_ID, RIGHT_ID + 3});
+        checkAgainstModel();
+    }
+
+    @Test
+    void rangeRebuildsALostHalfBeyondAnIntactOne() {
+        addUsers("a", 1, RIGHT_ID, 2 * RIGHT_ID);
+        stopNode("n3");
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.splitRange(2 * RIGHT_RANGE_ID);
+        moveRightHalf();
+        addUsers("a", 2, RIGHT_ID + 2, 2 * RIGHT_ID + 2);
+        acceptLoss("n1", "n2");
+
+        assertThat(listUsers("a")).containsExactly(1, RIGHT_ID, RIGHT_ID + 2, 2 * RIGHT_ID);
+        checkAgainstModel();
+    }
+
+    @Test
+    void rangeContinuesWithoutAVoterThatALostMoveRemoved() {
+        addUsers("a", 1);
+        stopNode("n3");
+        scenario.moveReplica(0, "n1", "n4");
+        scenario.runForMillis(2000);
+        acceptLoss("n2", "n4");
+
+        assertThat(listUsers("a")).containsExactly(1);
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(0, LEFT_NODE_IDS);
+        checkAgainstModel();
+    }
+
+    @Test
+    void rangeWaitsForItsIntactReplicaInsteadOfARemovedOne() {
+        addUsers("a", 1);
+        stopNode("n3");
+        scenario.moveReplica(0, "n3", "n4");
+        addUsers("a", 2);
+        scenario.runForMillis(1000);
+        List.of("n1", "n2", "n4", "n5", "n6").forEach(this::stopNode);
+        scenario.getNode("n3").start();
+        List.of("n1", "n2").forEach(this::restartWithEmptyDisk);
+        scenario.runForMillis(20_000);
+        assertThat(scenario.cluster.findLeader(0)).isNull();
+
+        waitUntilRecovered();
+        assertThat(listUsers("a")).containsExactly(1, 2);
+    }
+
+    @Test
+    void rangeContinuesFromALearnerWithTheNewestLog() {
+        // The leader never hears that the learner has caught up, so it stays one.
+        scenario.dropEnvelopes((senderNodeId, _, envelope) -> senderNodeId.equals("n4")
+                && envelope.rangeId() == 0
+                && envelope.message() instanceof RaftMessage.AppendAccepted accepted
+                && accepted.recoveryNonce() == 0);
+        var _ = scenario.beginMove(0, "n2", "n4");
+        scenario.simulation.waitUntil(() -> scenario.getNode("n4").findReplica(0) != null, TIMEOUT);
+        scenario.runForMillis(500);
+        stopNode("n3");
+        addUsers("a", 1);
+        long index = scenario.getNode("n1").findReplica(0).getView().appliedIndex();
+        scenario.simulation.waitUntil(
+                () -> scenario.getNode("n4").findReplica(0).getView().appliedIndex() >= index, TIMEOUT);
+        List.of("n1", "n2").forEach(this::stopNode);
+        scenario.simulation.getNetwork().setRewriter(null);
+        acceptLoss("n1", "n2");
+        assertThat(listUsers("a")).containsExactly(1);
+    }
+
+    @Test
+    void rangeContinuesFromALearnerThatHasItsOnlyReplica() {
+        stopNode("n3");
+        scenario.splitRange(RIGHT_RANGE_ID);
+        addUsers("a", RIGHT_ID);
+        scenario.dropEnvelopes(
+                (senderNodeId, _, envelope) -> senderNodeId.equals("n4") && envelope.rangeId() == RIGHT_RANGE_ID);
+        var _ = scenario.beginMove(RIGHT_RANGE_ID, "n3", "n4");
+        scenario.simulation.waitUntil(() -> scenario.getNode("n4").findReplica(RIGHT_RANGE_ID) != null, TIMEOUT);
+        List.of("n1", "n2").forEach(this::stopNode);
+        scenario.simulation.getNetwork().setRewriter(null);
+        acceptLoss("n1", "n2");
+        assertThat(listUsers("a")).containsExactly(RIGHT_ID);
+    }
+
+    @Test
+    void dropDoesNotPublishTheStagedCopyOfALostReplace() {
+        splitAndMoveRightHalf();
+        TagReplacement replacement = beginReplacement();
+        awaitResult(replacement.addMembers(createAddition("a", 1, RIGHT_ID)));
+        scenario.runForMillis(500);
+        stopNode("n6");
+        awaitResult(replacement.commit());
+        scenario.runForMillis(500);
+        acceptLoss("n4", "n5");
+
+        addUsers("a", RIGHT_ID + 1);
+        dropTag("a");
+        assertThat(listUsers("a")).isEmpty();
+        scenario.cluster.waitUntilNoDefect(scenario.cluster::findLeak, TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaceFailsIfARangeLosesSomeOfItsMembers(boolean addsMoreMembers) {
+        splitAndMoveRightHalf();
+        TagReplacement replacement = beginReplacement();
+        scenario.runForMillis(500);
+        stopNode("n6");
+        awaitResult(replacement.addMembers(createAddition("a", 1, RIGHT_ID)));
+        acceptLoss("n4", "n5");
+
+        assertThatThrownBy(() -> awaitResult(
+                        addsMoreMembers
+                                ? replacement.addMembers(createAddition("a", RIGHT_ID + 1))
+                                : replacement.commit()))
+                .hasMessageContaining("accepted loss of data");
+    }
+
+    @Test
+    void metadataKeepsItsChangesAndTakesNewOnesAfterTheSystemRangeLostEntries() {
+        for (String name : List.of("earlier", "later")) {
+            awaitResult(getCore().getTokens().addToken(name, name + "-secret", List.of(Role.EXPORT), null, TIMEOUT));
+        }
+        stopNode("n4");
+        for (int index = 0; index < 10; index++) {
+            String value = "value-" + index;
+            awaitResult(getCore().getAdmin().updateMetadata("key", () -> value, TIMEOUT));
+        }
+        awaitResult(getCore().getTokens().revokeToken("earlier", TIMEOUT));
+        acceptLoss("n5", "n6");
+
+        assertThat(awaitResult(getCore().getTokens().revokeToken("later", TIMEOUT)))
+                .isEmpty();
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        waitUntilRecovered();
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            assertThat(node.findCore().getTokens().findPrincipal("earlier-secret"))
+                    .isNull();
+            assertThat(node.findCore().getTokens().findPrincipal("later-secret"))
+                    .isNull();
+            assertThat(node.findCore().getView().getMetadata()).containsEntry("key", "value-9");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first range", "other range", "split"})
+    void copyWhoseDisksDisagreeStopsUntilTheLossIsAccepted(String olderPart) {
+        splitAndMoveRightHalf();
+        addUsers("source", 1, RIGHT_ID);
+        addUsers("target", 2, RIGHT_ID + 2);
+        scenario.runForMillis(1000);
+        List<String> olderNodeIds = olderPart.equals("other range") ? RIGHT_NODE_IDS : LEFT_NODE_IDS;
+        // The later disks are copied before a witness reports a position of the earlier ones.
+        scenario.simulation
+                .getNetwork()
+                .setInterceptor((senderNodeId, receiverNodeId, message) -> message instanceof RaftFrame
+                                && LEFT_NODE_IDS.contains(senderNodeId) != LEFT_NODE_IDS.contains(receiverNodeId)
+                        ? Interceptor.DROP
+                        : 0);
+        Map<String, SimulatedDisk.Image> images = new HashMap<>();
+        olderNodeIds.forEach(nodeId -> images.put(nodeId, getDisk(nodeId).copyImage()));
+        if (olderPart.equals("split")) {
+            scenario.splitRange(1);
+            scenario.runForMillis(6000);
+        } else {
+            saveTag("target", "source");
+        }
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.getMachine().cutPower();
+            SimulatedDisk disk = node.getMachine().getDisk();
+            disk.restoreImage(images.getOrDefault(node.getNodeId(), disk.copyImage()), false);
+        }
+        scenario.simulation.getNetwork().setInterceptor(null);
+        scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        scenario.runForMillis(20_000);
+        boolean isLeftOlder = olderNodeIds.equals(LEFT_NODE_IDS);
+        assertThat(scenario.cluster.findLeader(isLeftOlder ? 0 : RIGHT_RANGE_ID))
+                .isNull();
+        assertThat(scenario.cluster.findLeader(isLeftOlder ? RIGHT_RANGE_ID : 0))
+                .isNotNull();
+
+        scenario.getNode(olderNodeIds.getFirst()).restart(true);
+        waitUntilRecovered();
+        assertThat(saveTag("target", "source")).isEqualTo(2);
+        assertThat(listUsers("target")).containsExactly(1, RIGHT_ID);
+    }
+
+    /** The model does not know the users of the tag "a". */
+    private void checkAgainstModel() {
+        awaitResult(getCore().getWrites().deleteUsers(IdSet.of(listUsers("a")), OPTIONS));
+        scenario.healAndCheck();
+    }
+
+    private void splitAndMoveRightHalf() {
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(RIGHT_RANGE_ID, RIGHT_NODE_IDS);
+    }
+
+    private void moveRightHalf() {
+        scenario.moveReplica(RIGHT_RANGE_ID, "n3", "n6");
+        scenario.moveReplica(RIGHT_RANGE_ID, "n2", "n5");
+        scenario.moveReplica(RIGHT_RANGE_ID, "n1", "n4");
+    }
+
+    private void stopNode(String nodeId) {
+        scenario.getNode(nodeId).getMachine().killProcess();
+    }
+
+    private SimulatedDisk getDisk(String nodeId) {
+        return scenario.getNode(nodeId).getMachine().getDisk();
+    }
+
+    private void restartWithEmptyDisk(String nodeId) {
+        stopNode(nodeId);
+        getDisk(nodeId).deleteAllFiles();
+        scenario.getNode(nodeId).restart(true);
+    }
+
+    private void acceptLoss(String firstNodeId, String secondNodeId) {
+        restartWithEmptyDisk(firstNodeId);
+        restartWithEmptyDisk(secondNodeId);
+        scenario.cluster.clearReplicaHistory();
+        waitUntilRecovered();
+    }
+
+    private void waitUntilRecovered() {
+        scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        scenario.cluster.waitUntilRecovered();
+        scenario.runForMillis(3000);
+    }
+
+    private NodeCore getCore() {
+        return scenario.getNode("n1").findCore();
+    }
+
+    private TagReplacement beginReplacement() {
+        return awaitResult(getCore().getTagOperations().beginReplacement(TagSet.ofName("a"), OPTIONS));
+    }
+
+    private static UpdateBatch createAddition(String tag, long... userIds) {
+        return new UpdateBatch.Builder()
+                .append(Kind.ADD, tag, IdSet.of(userIds))
+                .build();
+    }
+
+    private void addUsers(String tag, long... userIds) {
+        awaitResult(getCore().getWrites().update(createAddition(tag, userIds), OPTIONS));
+    }
+
+    private long saveTag(String tag, String expression) {
+        return awaitResult(getCore().getTagOperations().saveTag(tag, expression, false, OPTIONS))
+                .count();
+    }
+
+    private void dropTag(String tag) {
+        awaitResult(getCore().getTagOperations().dropTags(TagSet.ofName(tag), OPTIONS));
+    }
+
+    private long[] listUsers(String tag) {
+        ReadOptions options = new ReadOptions(IdInterval.ALL, true, TIMEOUT.toMillis());
+        return awaitResult(getCore().getQueries().listUsers(tag, 100, options, _ -> {}))
+                .userIds();
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> future) {
+        return scenario.simulation.awaitResult(future);
+    }
+}
