@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** One seed: founding, load under faults with or without a loss of state, recovery, and the final checks. */
+/** One seed: founding, growth, load under faults with or without a loss of state, recovery, and the final checks. */
 final class SeedRun {
     private static final long[] HEAP_BYTES = {64 << 10, 64 << 10, 256 << 10, 16 << 20};
 
@@ -28,6 +28,7 @@ final class SeedRun {
     private final TokenChanges tokens;
     private final RandomGenerator random;
     private final boolean checksRestores;
+    private final boolean checksDataLoss;
     private boolean hasUndetectableRollback;
 
     SeedRun(long seed, RunStatistics statistics) {
@@ -41,7 +42,9 @@ final class SeedRun {
                 random.nextBoolean() ? 512 : PlacementOptions.DEFAULT_RANGE_BYTES,
                 random.nextInt(3) == 0,
                 random.nextInt(4) == 0);
-        cluster = new SimulatedCluster(seed, settings);
+        checksDataLoss = seed % 8 == 2 && settings.nodeCount() >= 3;
+        int founderCount = seed % 8 == 1 ? 1 + Math.floorMod(seed / 8, 3) : settings.nodeCount();
+        cluster = new SimulatedCluster(seed, settings, _ -> "", founderCount);
         simulation = cluster.getSimulation();
         maxLatencyNanos = LATENCY_NANOS[random.nextInt(LATENCY_NANOS.length)];
         simulation.getNetwork().setMaxLatencyNanos(maxLatencyNanos);
@@ -81,6 +84,10 @@ final class SeedRun {
             tracePhase("restores");
             new RestoreRun(cluster, faults, statistics).checkRestores();
         }
+        if (checksDataLoss) {
+            tracePhase("data loss");
+            new DataLossRun(cluster, faults, statistics).checkRecoveries(clients);
+        }
         int maxFillerCount = (int) Math.min(settings.heapBytes() / 128, random.nextInt(16) == 0 ? 100_000 : 512);
         Workload workload = new Workload(
                 cluster,
@@ -94,6 +101,10 @@ final class SeedRun {
                 new SharedTagWorkload(cluster, clients, statistics, faults::handleAcknowledgement);
         if (random.nextBoolean()) {
             sharedTags.start();
+        }
+        if (cluster.hasSpareNode()) {
+            tracePhase("growth");
+            new GrowthRun(cluster, faults, statistics, () -> recoverUnderLoad(faults, workload)).addNodes();
         }
         tokens.start();
         // With fewer than three nodes, no range tolerates the loss of one.
@@ -221,7 +232,7 @@ final class SeedRun {
             }
         }
         if (hasLaggard) {
-            separateNodes(List.of(target, laggard));
+            cluster.separateNodes(List.of(target, laggard));
         }
         faults.start();
         runForUpTo(5);
@@ -236,18 +247,6 @@ final class SeedRun {
         workload.setOperatorSuspended(true);
         cluster.waitUntilRecovered();
         workload.setOperatorSuspended(false);
-    }
-
-    private void separateNodes(List<SimulatedNode> side) {
-        simulation.getNetwork().healLinks();
-        for (SimulatedNode inside : side) {
-            for (SimulatedNode outside : cluster.getNodes()) {
-                if (!side.contains(outside)) {
-                    simulation.getNetwork().cutLink(inside.getNodeId(), outside.getNodeId());
-                    simulation.getNetwork().cutLink(outside.getNodeId(), inside.getNodeId());
-                }
-            }
-        }
     }
 
     private void runForUpTo(int seconds) {

@@ -56,6 +56,11 @@ final class Workload {
         scheduler.repeatRandomly(meanPauseNanos, () -> sendQuery(random.nextInt(Users.PRODUCER_COUNT)));
         scheduler.repeatRandomly(8 * meanPauseNanos, this::sendLateDuplicate);
         scheduler.repeatRandomly(100_000_000, cluster::checkReplicas);
+        startOperator();
+    }
+
+    /** Starts only the splits, moves, drains and leadership transfers. */
+    void startOperator() {
         if (random.nextInt(8) != 0) {
             repeatOperation(400_000_000L << random.nextInt(3), this::sendSplit);
         }
