@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,14 @@ final class ParquetInputStream extends GeneratedInputStream {
     private static final int PIECE_BYTES = 60 << 10;
 
     /** The daemon threads that decode the pages of all files. Four outpace the threads that format rows. */
-    private static final HardwoodContext DECODERS = HardwoodContext.create(4);
+    static final HardwoodContext DECODERS = HardwoodContext.create(4);
+
+    /** It warns of each empty list in a footer of fastparquet. A logger keeps its level only while it is referenced. */
+    private static final Logger THRIFT_LOGGER = Logger.getLogger("dev.hardwood.internal.thrift.ThriftCompactReader");
+
+    static {
+        THRIFT_LOGGER.setLevel(Level.SEVERE);
+    }
 
     private final CsvBuffer csv = new CsvBuffer();
 
@@ -43,7 +52,7 @@ final class ParquetInputStream extends GeneratedInputStream {
             throws IOException {
 
         this.progress = progress;
-        file = openFile(path);
+        file = openWithoutPadding(path);
         List<SchemaNode> fields = file.getFileSchema().getRootNode().children();
         // A node would take a header without the ID column for the first of a list of string IDs.
         if (fields.stream().noneMatch(field -> ColumnSelection.isIdColumn(columns, field.name()))) {
@@ -82,12 +91,17 @@ final class ParquetInputStream extends GeneratedInputStream {
         }
     }
 
-    /** Returns the number of rows in each row group. */
+    /** Returns the number of rows in each row group. A file that each reader must copy counts as one. */
     static List<Long> readGroupRowCounts(Path path) throws IOException {
         try (ParquetFileReader file = openFile(path)) {
+            if (PaddedParquet.hasPadding(path, file.getFileMetaData())) {
+                return List.of(file.getFileMetaData().numRows());
+            }
             return file.getFileMetaData().rowGroups().stream()
                     .map(RowGroup::numRows)
                     .toList();
+        } catch (RuntimeException e) {
+            throw createReadError(e);
         }
     }
 
@@ -117,9 +131,29 @@ final class ParquetInputStream extends GeneratedInputStream {
         file.close();
     }
 
+    /** The open reader keeps the deleted copy readable. */
+    private static ParquetFileReader openWithoutPadding(Path path) throws IOException {
+        ParquetFileReader original = openFile(path);
+        try {
+            if (!PaddedParquet.hasPadding(path, original.getFileMetaData())) {
+                return original;
+            }
+            Path copy = Files.createTempFile("orthant-import", ".parquet");
+            try (original) {
+                PaddedParquet.copyFile(path, original.getFileMetaData(), copy);
+                return ParquetFileReader.open(InputFile.of(copy), DECODERS);
+            } finally {
+                Files.delete(copy);
+            }
+        } catch (IOException | RuntimeException e) {
+            original.close();
+            throw createReadError(e);
+        }
+    }
+
     private static ParquetFileReader openFile(Path path) throws IOException {
         try {
-            return ParquetFileReader.open(InputFile.of(path), DECODERS);
+            return ParquetFileReader.open(PaddedParquet.openInput(path), DECODERS);
         } catch (IOException | RuntimeException e) {
             throw createReadError(e);
         }

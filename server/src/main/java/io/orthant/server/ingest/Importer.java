@@ -106,13 +106,7 @@ public final class Importer {
                 return new ImportResponse(replacer.finishReplacement(), ignoredColumns);
             }
         } catch (OrthantException e) {
-            throw e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT
-                    ? translateWriteError(e, sender)
-                    : new OrthantException(
-                            e.getCode(),
-                            e.getDetail() + "; " + sender.describeProgress(),
-                            e.getFailedRanges().isEmpty() ? List.of() : sender.getFailedRanges(e.getFailedRanges()),
-                            e);
+            throw translateError(e, sender);
         }
     }
 
@@ -251,6 +245,17 @@ public final class Importer {
             case EOFException _ -> "the input is truncated";
             default -> "reading the request body failed: " + error.getMessage();
         };
+    }
+
+    /** Returns the error of the whole import, given that of one of its steps. */
+    static OrthantException translateError(OrthantException e, BatchSender sender) {
+        return e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT
+                ? translateWriteError(e, sender)
+                : new OrthantException(
+                        e.getCode(),
+                        e.getDetail() + "; " + sender.describeProgress(),
+                        e.getFailedRanges().isEmpty() ? List.of() : sender.getFailedRanges(e.getFailedRanges()),
+                        e);
     }
 
     /** The coordinator's error speaks of one batch: "nothing was applied" or "the rest is durable" may not hold for all. */

@@ -13,7 +13,7 @@ final class StringLayoutCheck {
 
     /** Only a capital letter or punctuation tells the suffix of {@code customerId} from that of {@code astrid}. */
     private static final Pattern COLUMN_NAME = Pattern.compile("[\\h\"]*(([A-Z]?[a-z]{2,}){1,4}I[dD]s?"
-            + "|(?i:ids|[ug]?uid|idfa|gaid|msisdn|_c0|column0|f0_|([a-z]+[_ .-])+(ids?|uu?id)"
+            + "|(?i:ids|name|identifier|[ug]?uid|idfa|gaid|msisdn|_c0|column0|f0_|([a-z]+[_ .-])+(ids?|uu?id)"
             + "|(\\w+[_ ]|(" + ENTITY_NAMES + "|hashed)-?)?e-?mails?([_ -]?(address|hash|sha256|md5))?"
             + "|(" + ENTITY_NAMES + ")([_ .-]?(id|uu?id|key|name|number|hash))?s?))[\\h\"]*");
 

@@ -78,6 +78,7 @@ class StringImportTest {
         user_id/---------/ann > underline
         user_id/ann/(1 row) > row count
         customerId/ann > could be a header or an ID
+        name/ann > could be a header or an ID
         Member-ID/ann > could be a header or an ID
         customer|score/ann|5 > could belong to the ID
         user_id/-1.2345678901234568e+18 > scientific notation

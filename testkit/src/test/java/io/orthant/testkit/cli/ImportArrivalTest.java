@@ -345,6 +345,29 @@ class ImportArrivalTest {
         assertThat(listPairs(client, "income:", false)).containsExactly("income:20000000=1");
     }
 
+    @Test
+    void readsThePaddedPagesOfFastparquet() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+
+        importPaths(
+                client,
+                new ImportSettings(
+                        null, null, "", TableColumns.parse(null, "fp_text,fp_category,fp_flag"), false, false, 8),
+                Path.of("src/test/resources/tables/padded.parquet"),
+                Path.of("src/test/resources/tables/padded-empty.parquet"));
+
+        assertThat(listPairs(client, "fp_", false))
+                .containsExactlyInAnyOrder(
+                        "fp_text:a=2",
+                        "fp_text:b=0",
+                        "fp_category:x=2",
+                        "fp_category:y=1",
+                        "fp_category:x=0",
+                        "fp_flag:true=2",
+                        "fp_flag:false=1",
+                        "fp_flag:false=0");
+    }
+
     private static ImportSettings createSettings(String tag) {
         return new ImportSettings(null, tag, "", TableColumns.DEFAULT, false, false, 8);
     }
