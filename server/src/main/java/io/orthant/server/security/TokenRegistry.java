@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -141,8 +143,17 @@ public final class TokenRegistry {
     public CompletableFuture<List<String>> revokeToken(String name, CommandOptions options) {
         String key = TokenTable.getKey(name, requireBootstrapHash());
         long startNanos = loop.getNanoTime();
-        return admin.updateMetadata(key, () -> encodeRevocation(key, name), options)
-                .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout()));
+        AtomicReference<String> revokedHash = new AtomicReference<>("");
+        return admin.updateMetadata(key, () -> encodeRevocation(key, name, revokedHash::set), options)
+                .thenCompose(_ -> {
+                    if (getTable().getPrincipalsByHash().containsKey(revokedHash.get())) {
+                        throw new OrthantException(
+                                ErrorCode.INTERNAL,
+                                "the token is still valid: the nodes hold a later version of the metadata than the"
+                                        + " system range, which has lost entries unnoticed");
+                    }
+                    return storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout());
+                });
     }
 
     public CompletableFuture<List<String>> revokeToken(String name, Duration timeout) {
@@ -160,11 +171,12 @@ public final class TokenRegistry {
         return new StoredToken(hash, principal, null, getTable().listRecentRevocations(key)).encodeValue();
     }
 
-    private @Nullable String encodeRevocation(String key, String name) {
+    private @Nullable String encodeRevocation(String key, String name, Consumer<String> hashListener) {
         StoredToken current = getTable().findToken(key);
         if (current == null) {
             throw new OrthantException(ErrorCode.NOT_FOUND, "name: no token is named " + TagNames.describe(name));
         }
+        hashListener.accept(current.sha256());
         return current.revocationSequence() != null
                 ? view.getMetadata().get(key)
                 : new StoredToken(

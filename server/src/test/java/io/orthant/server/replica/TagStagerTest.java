@@ -57,6 +57,34 @@ class TagStagerTest {
     }
 
     @Test
+    void dropDiscardsTheStagedCopyOfAnOperationWhoseResolutionWasLost() {
+        stager.stageOperation(new TagStep.Stage(1, SAVE));
+        applyOperation(2, new TagOperation.Drop(SAVE.targets()));
+        assertThat(store.getVersion().hasTag("saved")).isFalse();
+    }
+
+    @Test
+    void completedOperationKeepsNoStagedCopy() {
+        stager.stageOperation(new TagStep.Stage(1, SAVE));
+        applyOperation(2, new TagOperation.Drop(TagSet.ofName("other")));
+        assertThat(stager.getVersions().staged()).isEmpty();
+    }
+
+    @Test
+    void stepWithoutEffectRepliesNotApplied() {
+        TagOperation drop = new TagOperation.Drop(SAVE.targets());
+        assertThat(stager.resolveOperation(new TagStep.Resolve(1, true, 0))).isEqualTo(TagStep.NOT_APPLIED);
+        assertThat(stager.stageOperation(new TagStep.Stage(1, drop))).isEqualTo(TagStep.NOT_APPLIED);
+        assertThat(stager.stageMembers(new TagStep.StageMembers(2, new byte[0])))
+                .isEqualTo(TagStep.NOT_APPLIED);
+
+        assertThat(stager.stageOperation(new TagStep.Stage(4, drop))).isZero();
+        assertThat(stager.stageOperation(new TagStep.Stage(3, SAVE))).isEqualTo(TagStep.NOT_APPLIED);
+        assertThat(stager.stageOperation(new TagStep.Stage(4, TagOperation.Save.parse("other", "ALL"))))
+                .isEqualTo(TagStep.NOT_APPLIED);
+    }
+
+    @Test
     void oldestRecordsAreDeletedAndTheirStepsStayIgnored() {
         List<String> names = IntStream.range(0, TagVersions.MAX_RECORD_COUNT - 2)
                 .mapToObj(index -> "tag-" + index)

@@ -10,12 +10,18 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.client.api.IdType;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.backup.AbandonResult;
+import io.orthant.server.backup.RestoreProtocol;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.placement.PlacementMessages.Metadata;
+import io.orthant.server.placement.PlacementMessages.StoreMetadataRequest;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.security.Role;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
@@ -24,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +43,7 @@ class DataLossScenarioTest {
     private static final List<String> LEFT_NODE_IDS = List.of("n1", "n2", "n3");
     private static final List<String> RIGHT_NODE_IDS = List.of("n4", "n5", "n6");
 
-    private final Scenario scenario = new Scenario();
+    private Scenario scenario = new Scenario();
 
     @Test
     void operationsReachAllRangesAfterTheFirstRangeLostSome() {
@@ -231,6 +238,64 @@ class DataLossScenarioTest {
                     .isNull();
             assertThat(node.findCore().getView().getMetadata()).containsEntry("key", "value-9");
         }
+    }
+
+    @Test
+    void revocationFailsIfTheNodesIgnoreIt() {
+        awaitResult(getCore().getTokens().addToken("name", "secret", List.of(Role.EXPORT), null, TIMEOUT));
+        Metadata stored = scenario.listMessagesTo("n2", StoreMetadataRequest.class)
+                .getLast()
+                .metadata();
+        StoreMetadataRequest later = new StoreMetadataRequest(1, new Metadata(stored.version() + 100, stored.values()));
+        scenario.cluster.getNodes().forEach(node -> scenario.replayMessage("n1", node.getNodeId(), later));
+        assertThatThrownBy(() -> awaitResult(getCore().getTokens().revokeToken("name", TIMEOUT)))
+                .hasMessageContaining("still valid");
+    }
+
+    @Test
+    void operationFailsIfARangeHasAlreadyResolvedItsId() {
+        splitAndMoveRightHalf();
+        addUsers("a", 1, RIGHT_ID);
+        awaitResult(getCore().getWrites().applyTagStep(new TagStep.Resolve(1, false, 0), OPTIONS));
+        assertThatThrownBy(() -> dropTag("a")).hasMessageContaining("changed no tag");
+        assertThat(listUsers("a")).containsExactly(1, RIGHT_ID);
+    }
+
+    @Test
+    void restoreIsNotReportedAsFinishedAfterARangeLostItsLoad() {
+        scenario = new Scenario(IdType.STRING);
+        splitAndMoveRightHalf();
+        RestoreProtocol.Source source = new RestoreProtocol.Source() {
+            @Override
+            public long getBackupHash() {
+                return 1;
+            }
+
+            @Override
+            public CompletableFuture<?> verifyBackup() {
+                CompletableFuture<Void> stop = new CompletableFuture<>();
+                scenario.simulation.schedule(TimeUnit.SECONDS.toNanos(1), () -> {
+                    stopNode("n6");
+                    stop.complete(null);
+                });
+                return stop;
+            }
+
+            @Override
+            public CompletableFuture<?> loadBackup(long epoch) {
+                return CompletableFuture.allOf();
+            }
+        };
+        RestoreProtocol protocol = new RestoreProtocol(
+                scenario.getNode("n1").getMachine().findProcess().getEnvironment(),
+                getCore().getQueries(),
+                getCore().getWrites(),
+                TIMEOUT);
+        awaitResult(protocol.restoreBackup(source));
+        acceptLoss("n4", "n5");
+
+        assertThatThrownBy(() -> awaitResult(protocol.restoreBackup(source))).hasMessageContaining("lost its part");
+        assertThat(awaitResult(protocol.abandonRestore())).isEqualTo(AbandonResult.NO_RESTORE);
     }
 
     @ParameterizedTest
