@@ -2,11 +2,14 @@ package io.orthant.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.orthant.bitmap.segment.InputFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,5 +125,15 @@ class DirectoryDiskTest {
         assertThat(DamageErrors.isDamage(new IOException(message))).isEqualTo(isDamage);
         assertThat(DamageErrors.isDamage(new FileSystemException("state", null, message)))
                 .isEqualTo(isDamage);
+    }
+
+    @Test
+    void readErrorThatIsNoDamageIsUnchecked() throws IOException {
+        // Reading less than one entry of this file fails with EINVAL, which stands in for ENOMEM.
+        Path file = Path.of("/proc/self/pagemap");
+        assumeTrue(Files.isReadable(file), "the kernel has no page map");
+        try (InputFile input = new ChannelInputFile(FileChannel.open(file))) {
+            assertThatThrownBy(() -> input.readBytes(0, new byte[1], 1)).isInstanceOf(UncheckedIOException.class);
+        }
     }
 }
