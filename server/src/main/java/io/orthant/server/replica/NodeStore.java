@@ -114,9 +114,15 @@ final class NodeStore implements WriteAheadLog.Owner {
         });
     }
 
+    /** Logs {@code image} and the checksums of its files in one batch. */
+    void appendImage(ReplicaImage image, Runnable onDurable) {
+        appendRecord(image, onDurable);
+        log.append(segmentFiles.getChecksums(image.image()), null);
+    }
+
     void writeNodeImage(Runnable onDurable) {
         if (imageFileNumber < log.getFileNumber()) {
-            preservedReplicas.values().forEach(image -> log.append(image, null));
+            preservedReplicas.values().forEach(image -> appendImage(image, () -> {}));
         }
         imageFileNumber = log.getFileNumber();
         appendRecord(

@@ -320,8 +320,7 @@ public final class ReplicaHost implements ReplicaRegistry {
             ReplicaImage preserved = new ReplicaImage(raft.getReplicaId(), image, raft.beginFullWrite(image.index()));
             getStore().preserveReplica(preserved);
             // The next batch may delete the log file with the previous image, which only open replicas keep.
-            getStore().appendRecord(preserved, () -> {});
-            getStore().appendRecord(segmentFiles.getChecksums(image), () -> {});
+            getStore().appendImage(preserved, () -> {});
             getStore().writeNodeImage(() -> {});
         }
         replicas.remove(replica.getRangeId());

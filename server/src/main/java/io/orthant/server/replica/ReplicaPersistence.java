@@ -98,7 +98,7 @@ final class ReplicaPersistence {
         newFiles.forEach(compactionPolicy::recordFile);
         image = newImage;
         imageFileNumber = store.getLogFileNumber();
-        store.appendRecord(
+        store.appendImage(
                 new ReplicaImage(raft.getReplicaId(), newImage, raft.beginFullWrite(newImage.index())), () -> {
                     store.getSegmentFiles().releaseFiles(oldFiles, false);
                     finishWrite();
@@ -108,7 +108,6 @@ final class ReplicaPersistence {
                         deferredTasks.clear();
                     }
                 });
-        store.appendRecord(store.getSegmentFiles().getChecksums(newImage), () -> {});
     }
 
     /** @param isDamaged keeps the files under another name, in case no other replica is intact either */

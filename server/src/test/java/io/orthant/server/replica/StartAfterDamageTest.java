@@ -56,7 +56,7 @@ class StartAfterDamageTest extends ReplicaHostFixture {
         byte[] content = disk.getContent(name).clone();
         disk.setContent(name, renameTag(content));
 
-        for (int startIndex = 0; startIndex < 1; startIndex++) {
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
             restartNode("n1");
             simulation.runFor(Duration.ofSeconds(5));
             assertThat(hosts.get("n1").findReplica(0)).isNull();
