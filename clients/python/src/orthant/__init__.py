@@ -24,6 +24,7 @@ from .errors import (
     UnknownTagError,
     UnknownTagsWarning,
     UnverifiedTagsWarning,
+    WrongClusterError,
 )
 from .expression import ALL, Expression, Prefix, TagRange, any_of, at_least, prefix, sample, tag, tag_range
 from .results import Breakdown, Overlap, Update, UserPage
@@ -55,6 +56,7 @@ __all__ = [
     "UnverifiedTagsWarning",
     "Update",
     "UserPage",
+    "WrongClusterError",
     "any_of",
     "at_least",
     "prefix",

@@ -14,6 +14,7 @@ from dataclasses import replace
 from typing import IO
 from urllib.parse import urlsplit
 
+from ._cluster_pin import ClusterPin
 from ._endpoint import Endpoint, Kind, Request
 from .errors import ConnectError, OrthantError, OverloadedError, RequestTimeoutError, TransportError
 
@@ -40,7 +41,8 @@ class Dispatcher:
     def __init__(self, urls: Sequence[str], token: str | None, tls: ssl.SSLContext | None, discovery: bool) -> None:
         self._token = token
         self._tls = tls
-        self._configured = [Endpoint(url, token, tls) for url in urls]
+        self._cluster = ClusterPin(urls)
+        self._configured = [Endpoint(url, token, tls, self._cluster) for url in urls]
         self._discovered: list[Endpoint] = []
         self._lock = threading.Lock()
         self._latencies: dict[Kind, deque[float]] = {kind: deque(maxlen=_LATENCY_SAMPLE_COUNT) for kind in Kind}
@@ -102,7 +104,9 @@ class Dispatcher:
         # A URL with another scheme could send the token in clear text.
         scheme = urlsplit(self._configured[0].url).scheme
         self._discovered = [
-            known.get(url) or Endpoint(url, self._token, self._tls) for url in urls if urlsplit(url).scheme == scheme
+            known.get(url) or Endpoint(url, self._token, self._tls, self._cluster)
+            for url in urls
+            if urlsplit(url).scheme == scheme
         ]
 
 

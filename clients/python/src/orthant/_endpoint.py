@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import IO
 from urllib.parse import urlsplit
 
+from ._cluster_pin import CLUSTER_HEADER, ClusterPin
 from .errors import ConnectError, TransportError, parse_error
 
 _CONNECT_TIMEOUT_SECONDS = 3.0
@@ -59,13 +60,14 @@ class Request:
 class Endpoint:
     """A node's URL, its idle connections and its health. Thread-safe."""
 
-    def __init__(self, url: str, token: str | None, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, url: str, token: str | None, tls: ssl.SSLContext | None, cluster: ClusterPin) -> None:
         self.url = url.rstrip("/")
         self._parts = urlsplit(self.url)
         if self._parts.scheme not in ("http", "https") or not self._parts.hostname:
             raise ValueError(f"invalid url {url!r}: expected http://HOST:PORT or https://HOST:PORT")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls = tls
+        self._cluster = cluster
         self._idle: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
         self._suspected_until = 0.0
 
@@ -88,10 +90,11 @@ class Endpoint:
                 connection.sock.settimeout(socket_timeout)
                 # A node that refuses a request early closes the connection, but its response is still readable.
                 with suppress(BrokenPipeError, ConnectionResetError):
-                    headers = {**self._headers, "Content-Type": content_type}
+                    headers = {**self._headers, **self._cluster.get_headers(), "Content-Type": content_type}
                     method = "GET" if body is None else "POST"
                     connection.request(method, self._parts.path + request.target, body, headers)
                 response = connection.getresponse()
+                self._cluster.check_response(self.url, response.getheader(CLUSTER_HEADER))
                 if response.status != 200:
                     raise parse_error(self.url, response.status, response.read())
                 shutil.copyfileobj(response, content, _BLOCK_BYTES)

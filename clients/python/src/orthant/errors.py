@@ -59,6 +59,12 @@ class StaleFencingTokenError(OrthantError):
     code = "stale_fencing_token"
 
 
+class WrongClusterError(OrthantError):
+    """A configured URL leads to another cluster than the one that answered this client first."""
+
+    code = "wrong_cluster"
+
+
 class LimitExceededError(OrthantError):
     code = "limit_exceeded"
 

@@ -31,6 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
      */
     record Exchange(
             HttpRequest request,
+            ClusterPin cluster,
             @Nullable Duration timeout,
             @Nullable ResponseStream stream,
             CompletableFuture<byte[]> result) {}
@@ -88,6 +89,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (message instanceof HttpResponse response) {
+            OrthantException mismatch = exchange.cluster.findMismatch(url, response);
+            if (mismatch != null) {
+                reset();
+                channel.close();
+                exchange.result.completeExceptionally(mismatch);
+                return;
+            }
             status = response.status().code();
             // After an early error, the rest of a streamed request body may still be unsent.
             isKeepAlive = HttpUtil.isKeepAlive(response) && exchange.timeout != null;

@@ -22,7 +22,9 @@ public enum ErrorCode {
     /** Client only: no node sent a complete response. The outcome of a write is unknown. */
     TRANSPORT(502),
     /** An admin command must be prepared again. The clients do that by themselves. */
-    STALE_FENCING_TOKEN(409);
+    STALE_FENCING_TOKEN(409),
+    /** The node belongs to another cluster than the request names. */
+    WRONG_CLUSTER(421);
 
     private final int httpStatus;
 

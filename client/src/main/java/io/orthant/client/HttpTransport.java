@@ -33,17 +33,22 @@ final class HttpTransport implements AutoCloseable {
     /** A fifth of a core. Hundreds of exports gain nothing from opening their connections sooner, since nodes pace them. */
     private static final Duration BULK_HANDSHAKE_INTERVAL = Duration.ofMillis(40);
 
+    private static final Request MEMBER_CHECK =
+            new Request("/healthz", Request.JSON, null, Duration.ofSeconds(5), RequestKind.SCAN);
+
     private final ConnectionPool interactivePool;
 
     /** Long requests would otherwise take the open connections, and leave counts to open new ones. */
     private final ConnectionPool bulkPool;
 
     private final @Nullable String authorization;
+    private final ClusterPin cluster;
 
     HttpTransport(ClientOptions options) {
         interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE, Duration.ZERO);
         bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK, BULK_HANDSHAKE_INTERVAL);
         authorization = options.token == null ? null : "Bearer " + options.token;
+        cluster = new ClusterPin(options.urls);
     }
 
     /** Returns the body of a 200 response. */
@@ -56,7 +61,7 @@ final class HttpTransport implements AutoCloseable {
                 return;
             }
             try {
-                connection.start(new Connection.Exchange(createRequest(url, request), timeout, null, result));
+                connection.start(new Connection.Exchange(createRequest(url, request), cluster, timeout, null, result));
             } catch (IllegalArgumentException e) {
                 connection.getChannel().close();
                 result.completeExceptionally(
@@ -68,6 +73,10 @@ final class HttpTransport implements AutoCloseable {
 
     /** Posts a body of any length, and returns the response's body. {@code timeout} limits each wait for the node. */
     byte[] upload(URI url, String target, InputStream body, Duration timeout) throws IOException {
+        // Another cluster would refuse the upload only after a part of the body is consumed, which prevents a retry.
+        if (cluster.isVerifiableMember(url)) {
+            verifyMember(url);
+        }
         HttpRequest request = addHeaders(
                 url,
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, url.getRawPath() + target),
@@ -78,7 +87,7 @@ final class HttpTransport implements AutoCloseable {
         Channel channel = connection.getChannel();
         try {
             byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
-            connection.start(new Connection.Exchange(request, null, null, result));
+            connection.start(new Connection.Exchange(request, cluster, null, null, result));
             // A node can answer with an error before it has read everything; the connection is then closed.
             while (chunk.length > 0 && !result.isDone()) {
                 ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
@@ -97,13 +106,24 @@ final class HttpTransport implements AutoCloseable {
         }
     }
 
+    /** Throws a connect failure unless the node at {@code url} answers for this client's cluster. */
+    private void verifyMember(URI url) {
+        try {
+            Dispatcher.await(send(url, MEMBER_CHECK, MEMBER_CHECK.timeout()));
+        } catch (OrthantException e) {
+            throw e.getCode() == ErrorCode.TRANSPORT
+                    ? new OrthantException(ErrorCode.TRANSPORT, e.getDetail(), new ConnectException(e.getDetail()))
+                    : e;
+        }
+    }
+
     /** Returns the body of a 200 response as it arrives. Reading throws if the response stalls or is cut short. */
     InputStream download(URI url, Request request) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         ResponseStream stream = new ResponseStream(result, request.timeout());
         Connection connection = Dispatcher.await(bulkPool.acquire(url, request.timeout()));
         try {
-            connection.start(new Connection.Exchange(createRequest(url, request), null, stream, result));
+            connection.start(new Connection.Exchange(createRequest(url, request), cluster, null, stream, result));
             awaitWithin(url, stream.getOpened(), request.timeout());
             return stream;
         } catch (RuntimeException e) {
@@ -146,6 +166,7 @@ final class HttpTransport implements AutoCloseable {
         if (authorization != null) {
             request.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
         }
+        cluster.addHeader(request);
         return request;
     }
 

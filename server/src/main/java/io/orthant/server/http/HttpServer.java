@@ -104,6 +104,7 @@ public final class HttpServer implements AutoCloseable {
         Dispatcher dispatcher = new Dispatcher(
                 listEndpoints(services, metrics),
                 accessControl,
+                services.view()::getClusterId,
                 new RequestRecorder(auditLog, metrics, options.slowQueryThreshold()),
                 budget,
                 clientId -> environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, clientId));

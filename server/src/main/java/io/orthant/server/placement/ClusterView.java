@@ -15,6 +15,9 @@ public interface ClusterView {
      */
     boolean isReady();
 
+    /** Returns 0 until this node has joined. Any thread may call it. */
+    long getClusterId();
+
     /** Throws {@code range_unavailable} until this node knows of the founding. Any thread may call it. */
     IdType getIdType();
 

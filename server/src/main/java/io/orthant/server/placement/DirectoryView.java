@@ -9,6 +9,7 @@ import io.orthant.server.replica.RangeDescriptor;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The directory, as the coordinators and the HTTP server see it. */
@@ -16,9 +17,11 @@ final class DirectoryView implements ClusterView {
     private final Directory directory;
     private final DirectorySync sync;
     private final BooleanSupplier isNodeStarted;
+    private final LongSupplier clusterId;
     private volatile boolean isReady;
 
-    DirectoryView(Directory directory, DirectorySync sync, BooleanSupplier isNodeStarted) {
+    DirectoryView(Directory directory, DirectorySync sync, BooleanSupplier isNodeStarted, LongSupplier clusterId) {
+        this.clusterId = clusterId;
         this.directory = directory;
         this.sync = sync;
         this.isNodeStarted = isNodeStarted;
@@ -31,6 +34,11 @@ final class DirectoryView implements ClusterView {
     @Override
     public boolean isReady() {
         return isReady;
+    }
+
+    @Override
+    public long getClusterId() {
+        return clusterId.getAsLong();
     }
 
     @Override

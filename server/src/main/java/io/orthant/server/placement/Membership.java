@@ -56,7 +56,7 @@ final class Membership {
     private final Set<String> probedNodeIds = new TreeSet<>();
 
     private boolean hasLoggedInvitation;
-    private long clusterId;
+    private volatile long clusterId;
     private boolean isSavingIdentity;
     private boolean hasJoinedEmpty;
     private int nextSeedIndex;

@@ -50,7 +50,8 @@ public final class Placement {
         monitor = new ReplicaMonitor(environment, replicas, directory, membership);
         sync = new DirectorySync(environment, transport, directory, membership, monitor::reportLedRanges);
         surveyor = new RangeSurveyor(environment, transport, directory, sync);
-        view = new DirectoryView(directory, sync, () -> membership.hasJoined() && replicas.hasCaughtUp());
+        view = new DirectoryView(
+                directory, sync, () -> membership.hasJoined() && replicas.hasCaughtUp(), membership::getClusterId);
         exchange = new MetadataExchange(environment, transport, directory, store, sync);
         admin = new AdminClient(
                 environment, transport, directory, membership, sync, surveyor, exchange, view::updateReadiness);

@@ -70,6 +70,7 @@ class HttpServerTest {
     private final CompletableFuture<Object> pendingResult = new CompletableFuture<>();
     private final CompletableFuture<InputStream> uploadBody = new CompletableFuture<>();
     private final FakeStream stream = new FakeStream();
+    private volatile long clusterId = 0xabc;
     private AccessControl accessControl;
     private Dispatcher dispatcher;
     private HttpServer server;
@@ -103,7 +104,7 @@ class HttpServerTest {
         accessControl = new AccessControl(tokens, false, address);
         RequestRecorder recorder =
                 new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));
-        dispatcher = new Dispatcher(endpoints, accessControl, recorder, budget, _ -> Runnable::run);
+        dispatcher = new Dispatcher(endpoints, accessControl, () -> clusterId, recorder, budget, _ -> Runnable::run);
         server = HttpServer.listen(address, null, dispatcher, metrics);
     }
 
@@ -328,6 +329,18 @@ class HttpServerTest {
             assertThat(waitUntilConstant(stream.readBlockCount)).isLessThan(64);
         }
         waitUntil(stream.isClosed::get);
+    }
+
+    @Test
+    void refusesRequestThatNamesAnotherCluster() throws IOException {
+        String namedRequest = formatPost("/echo", CLOSE + "Orthant-Cluster: abc\r\n", "{}");
+        assertThat(exchange(formatPost("/echo", CLOSE, "{}"))).contains("HTTP/1.1 200", "orthant-cluster: abc");
+        assertThat(exchange(namedRequest)).startsWith("HTTP/1.1 200");
+
+        clusterId = 0xdef;
+        assertThat(exchange(namedRequest)).contains("HTTP/1.1 421", "wrong_cluster", "orthant-cluster: def");
+        clusterId = 0;
+        assertThat(exchange(namedRequest)).startsWith("HTTP/1.1 503").doesNotContain("orthant-cluster:");
     }
 
     @Test

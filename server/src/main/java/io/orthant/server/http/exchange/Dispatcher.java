@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Dispatcher {
     private final Map<String, Map<HttpMethod, Endpoint>> endpointsByPath = new HashMap<>();
     private final AccessControl accessControl;
+    private final ClusterGuard clusterGuard;
     private final RequestRecorder recorder;
     private final MemoryBudget budget;
     private final LongFunction<Executor> parsingExecutors;
@@ -48,6 +50,7 @@ public final class Dispatcher {
     public Dispatcher(
             List<Endpoint> endpoints,
             AccessControl accessControl,
+            LongSupplier clusterId,
             RequestRecorder recorder,
             MemoryBudget budget,
             LongFunction<Executor> parsingExecutors) {
@@ -57,6 +60,7 @@ public final class Dispatcher {
                     .put(endpoint.method(), endpoint);
         }
         this.accessControl = accessControl;
+        clusterGuard = new ClusterGuard(clusterId);
         this.recorder = recorder;
         this.budget = budget;
         this.parsingExecutors = parsingExecutors;
@@ -66,6 +70,10 @@ public final class Dispatcher {
     public boolean drainRequests(Duration timeout) throws InterruptedException {
         isDraining = true;
         return activeRequestCount.get() == 0 || drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    ClusterGuard getClusterGuard() {
+        return clusterGuard;
     }
 
     boolean isDraining() {
@@ -80,6 +88,7 @@ public final class Dispatcher {
     /** Checks what the head alone decides. Returns the refusal, or null once the request has its endpoint. */
     Response.@Nullable Buffered admitRequest(Request request) {
         HttpRequest head = request.getHead();
+        clusterGuard.checkRequest(head);
         QueryStringDecoder uri =
                 QueryStringDecoder.builder().semicolonIsNormalChar(true).build(head.uri());
         Map<HttpMethod, Endpoint> endpoints = endpointsByPath.get(uri.rawPath());

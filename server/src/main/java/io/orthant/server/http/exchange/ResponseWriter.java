@@ -145,6 +145,7 @@ final class ResponseWriter {
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set("x-content-type-options", "nosniff");
         extraHeaders.forEach(headers::set);
+        dispatcher.getClusterGuard().addHeader(headers);
         isKeepAlive &= !dispatcher.isDraining();
         HttpUtil.setKeepAlive(headers, request.getHead().protocolVersion(), isKeepAlive);
     }
