@@ -5,6 +5,7 @@ info:
   description: >-
     Exact counts of set expressions over user IDs. Every node serves every operation. `x-role` names the role that an
     operation needs when authentication is on. Unknown and repeated fields are refused, and a null field counts as absent.
+    The header `Orthant-Cluster` of a response has the node's cluster ID; a request that has another ID in it gets 421.
 servers:
   - url: http://127.0.0.1:7700
 security:
@@ -1101,6 +1102,7 @@ components:
         - not_found
         - conflict
         - stale_fencing_token
+        - wrong_cluster
         - limit_exceeded
         - overloaded
         - internal
