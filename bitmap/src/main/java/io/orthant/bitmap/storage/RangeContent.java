@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that one version of a range consists of. It has one writer, or any number of readers. */
 final class RangeContent {
-    private static final int MIN_PURGED_KEY_COUNT = 1024;
+    static final int MIN_PURGED_KEY_COUNT = 1024;
 
     final NativeHeap heap;
     final TagDirectory directory;

@@ -16,16 +16,22 @@ final class SortedKeys {
     /** The calls of {@link #withKey} that led to this set. */
     final long addedCount;
 
+    /** The heap of the names; a key that was added twice counts twice. */
+    final long maxNameBytes;
+
     private volatile State state;
 
     SortedKeys(TagKey[] sortedKeys) {
         state = new Sorted(sortedKeys);
         addedCount = 0;
+        maxNameBytes =
+                Arrays.stream(sortedKeys).mapToLong(TagNameUsage::getByteCount).sum();
     }
 
     private SortedKeys(Added added) {
         state = added;
         addedCount = added.previous().addedCount + 1;
+        maxNameBytes = added.previous().maxNameBytes + TagNameUsage.getByteCount(added.key());
     }
 
     SortedKeys withKey(TagKey key) {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,18 @@ public final class TagKey implements Comparable<TagKey> {
         return key != null ? key : TABLE.internKey(Arrays.copyOfRange(bytes, offset, offset + length), hash);
     }
 
+    /** Returns whether the name has a key with an index. It interns nothing. */
+    static boolean isIndexed(byte[] bytes, int offset, int length) {
+        int hash = computeHash(bytes, offset, length);
+        TagKey key = TABLE.findKey(bytes, offset, length, hash);
+        return (key != null && key.index != NO_INDEX) || TABLE.isIndexed(bytes, offset, length, hash);
+    }
+
+    /** Returns the heap of all keys that have got an index so far. */
+    static long getIndexedBytes() {
+        return TABLE.indexedBytes.get();
+    }
+
     /** Returns the keys of {@code range} that any version in this process contains, and maybe a few more. */
     static Stream<TagKey> streamRange(Expression.TagRange range) {
         return TABLE.streamRange(range.first().getBytes(UTF_8), range.last().getBytes(UTF_8));
@@ -90,10 +103,14 @@ public final class TagKey implements Comparable<TagKey> {
 
     /** Returns the key of this tag's staged copy. */
     TagKey toStagedKey() {
-        byte[] stagedName = new byte[1 + name.length];
+        return of(toStagedName(name, 0, name.length));
+    }
+
+    static byte[] toStagedName(byte[] bytes, int offset, int length) {
+        byte[] stagedName = new byte[1 + length];
         stagedName[0] = (byte) FIRST_INTERNAL_BYTE;
-        System.arraycopy(name, 0, stagedName, 1, name.length);
-        return of(stagedName);
+        System.arraycopy(bytes, offset, stagedName, 1, length);
+        return stagedName;
     }
 
     /** The inverse of {@link #toStagedKey}. */
@@ -190,6 +207,7 @@ public final class TagKey implements Comparable<TagKey> {
     private static final class Table {
         private final ReferenceQueue<TagKey> collectedSlots = new ReferenceQueue<>();
         private final BitSet usedIndexes = new BitSet();
+        private final AtomicLong indexedBytes = new AtomicLong();
 
         /** The slots that have an index, so that a tag range finds its tags without scanning their whole prefix. */
         private final ConcurrentSkipListMap<byte[], Slot> slotsInNaturalOrder = new ConcurrentSkipListMap<>(
@@ -262,6 +280,11 @@ public final class TagKey implements Comparable<TagKey> {
             return key;
         }
 
+        synchronized boolean isIndexed(byte[] bytes, int offset, int length, int hash) {
+            TagKey key = findKey(bytes, offset, length, hash);
+            return key != null && key.index != NO_INDEX;
+        }
+
         synchronized int assignIndex(TagKey key) {
             for (Slot slot = buckets[key.hash & (buckets.length - 1)]; slot != null; slot = slot.next) {
                 if (slot.refersTo(key) && slot.index == NO_INDEX) {
@@ -269,6 +292,7 @@ public final class TagKey implements Comparable<TagKey> {
                     usedIndexes.set(lowestFreeIndex);
                     slot.index = lowestFreeIndex;
                     key.index = lowestFreeIndex;
+                    indexedBytes.addAndGet(TagNameUsage.getByteCount(key));
                     slotsInNaturalOrder.put(key.name, slot);
                 }
             }

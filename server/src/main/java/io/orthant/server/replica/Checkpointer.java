@@ -1,6 +1,8 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagNameUsage;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.CompactionPolicy.Urgency;
 import io.orthant.server.runtime.Environment;
@@ -57,6 +59,7 @@ final class Checkpointer {
 
     void startCheckpoints() {
         trimLogs();
+        updateTagUsage();
         long excessBytes = memory.getUsedBytes() - memory.getCheckpointThreshold();
         for (Replica replica : running) {
             excessBytes -= replica.getDirtyBytes();
@@ -88,6 +91,21 @@ final class Checkpointer {
         sortTagNames();
     }
 
+    /** Only a checkpoint releases the names of dropped tags. */
+    private void updateTagUsage() {
+        List<RangeVersion> versions = new ArrayList<>();
+        for (Replica replica : host.getReplicas()) {
+            RangeVersion version = replica.getApplier().getView().data();
+            versions.add(version);
+            if (memory.getTagBudget().isHalfFull()
+                    && TagNameUsage.hasPurgeableNames(version)
+                    && !running.contains(replica)) {
+                requested.add(replica);
+            }
+        }
+        memory.getTagBudget().updateUsage(environment, versions);
+    }
+
     private void sortTagNames() {
         for (Replica replica : host.getReplicas()) {
             RangeStore store = isSorting ? null : replica.getApplier().findIdleStore();
@@ -105,18 +123,21 @@ final class Checkpointer {
     private void trimLogs() {
         long dirtyBytes = 0;
         long retainedBytes = 0;
+        long stalledBytes = 0;
         long imageBytes = 0;
         List<ProducerTable> producerTables = new ArrayList<>();
         for (Replica replica : host.getReplicas()) {
             RaftNode raft = replica.getRaft();
             raft.getLog().trimPrefix(Math.min(replica.getPersistence().getImageIndex(), raft.getRetainIndex()));
             dirtyBytes += replica.getDirtyBytes();
+            stalledBytes += replica.getStalledBytes();
             retainedBytes += getRetainedBytes(replica);
             producerTables.add(replica.getApplier().getProducers());
             RangeImage image = replica.getPersistence().getImage();
             imageBytes += image == null ? 0 : image.estimateEncodedBytes();
         }
         memory.setUsedBytes(dirtyBytes);
+        memory.setStalledBytes(stalledBytes);
         memory.getProducerBudget().updateUsage(environment, producerTables);
         host.getStore().setImageBytes(imageBytes);
         while (retainedBytes > memory.getRetentionLimit()) {

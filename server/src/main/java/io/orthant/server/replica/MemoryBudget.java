@@ -4,9 +4,13 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Bounds the heap of logs and deltas until a checkpoint releases it, and of producer tables until they expire (I8). */
 final class MemoryBudget {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
+
     /** One batch of the write-ahead log, limited to 2 GiB, must hold all unsaved entries and all producer tables. */
     private static final long MAX_HEAP_BYTES = 4L << 30;
 
@@ -15,14 +19,18 @@ final class MemoryBudget {
 
     private final long heapBytes;
     private final ProducerBudget producerBudget;
+    private final TagBudget tagBudget;
     private final DeltaBudget deltaBudget;
+    private final LimitExchange limitExchange = new LimitExchange(this);
     private long usedBytes;
-    private boolean isDiskLow;
+    private long stalledBytes;
+    private long freeDiskBytes = Long.MAX_VALUE;
     private boolean isCheckingDisk;
 
     MemoryBudget(long heapBytes) {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
         producerBudget = new ProducerBudget(heapBytes);
+        tagBudget = new TagBudget(heapBytes);
         deltaBudget = new DeltaBudget(this.heapBytes / 6);
     }
 
@@ -49,12 +57,43 @@ final class MemoryBudget {
         return producerBudget;
     }
 
+    TagBudget getTagBudget() {
+        return tagBudget;
+    }
+
+    LimitExchange getLimitExchange() {
+        return limitExchange;
+    }
+
+    /** The encoded size of the open operations on whole tags, above which a large one waits. Each image of the first range has them. */
+    long getOpenOperationLimit() {
+        return heapBytes / 64;
+    }
+
     long getUsedBytes() {
         return usedBytes;
     }
 
     void setUsedBytes(long usedBytes) {
         this.usedBytes = usedBytes;
+    }
+
+    /** @param stalledBytes the part of the used bytes in entries that wait for a commit, in ranges that make none */
+    void setStalledBytes(long stalledBytes) {
+        this.stalledBytes = stalledBytes;
+    }
+
+    boolean isDiskLow() {
+        return freeDiskBytes < getLowDiskBytes();
+    }
+
+    /** Returns whether files of {@code byteCount} would leave space for the log. */
+    boolean hasDiskSpaceFor(long byteCount) {
+        return freeDiskBytes - byteCount >= getLowDiskBytes() / 2;
+    }
+
+    private long getLowDiskBytes() {
+        return Math.min(heapBytes, 1 << 30);
     }
 
     /** Bulk entries are refused once the disk could not take the checkpoints and log files that they cause. */
@@ -68,7 +107,14 @@ final class MemoryBudget {
                 long freeBytes = environment.disk().getFreeBytes();
                 environment.loop().execute(() -> {
                     isCheckingDisk = false;
-                    isDiskLow = freeBytes < Math.min(heapBytes, 1 << 30);
+                    boolean wasDiskLow = isDiskLow();
+                    freeDiskBytes = freeBytes;
+                    if (!wasDiskLow && isDiskLow()) {
+                        LOGGER.warn(
+                                "The disk has {} bytes free, so this node's ranges refuse bulk writes until it has {}",
+                                freeBytes,
+                                getLowDiskBytes());
+                    }
                 });
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot read the free space of the data directory", e);
@@ -76,13 +122,22 @@ final class MemoryBudget {
         });
     }
 
+    /** Reserves for an entry that this node proposes. */
+    boolean tryReserve(long byteCount, boolean isBulk) {
+        return tryReserve(byteCount, isBulk, usedBytes);
+    }
+
+    /**
+     * Reserves for a follower's entries, which their leader has admitted. They wait only for memory that a checkpoint will release. Stalled entries
+     * may themselves be waiting for the sender's budget, and the leaders' budgets bound them.
+     */
     boolean tryReserve(long byteCount) {
-        return tryReserve(byteCount, byteCount > Applier.SMALL_ENTRY_BYTES);
+        return tryReserve(byteCount, byteCount > Applier.SMALL_ENTRY_BYTES, usedBytes - stalledBytes);
     }
 
     /** Bulk entries are refused first, so that an import does not stall the update stream. */
-    boolean tryReserve(long byteCount, boolean isBulk) {
-        if (byteCount > 0 && (isBulk ? isDiskLow || usedBytes > heapBytes / 6 : usedBytes > heapBytes / 4)) {
+    private boolean tryReserve(long byteCount, boolean isBulk, long countedBytes) {
+        if (byteCount > 0 && countedBytes > heapBytes / (isBulk ? 6 : 4)) {
             return false;
         }
         usedBytes += byteCount;

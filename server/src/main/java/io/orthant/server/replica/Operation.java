@@ -60,6 +60,20 @@ public sealed interface Operation {
         return !(this instanceof Restore);
     }
 
+    /** Returns about the size of this operation in a message or a log entry, or 0 if it is small whatever the request is. */
+    default int estimateEncodedBytes() {
+        byte[] batch = findBatch();
+        if (batch != null) {
+            return batch.length;
+        }
+        return Math.toIntExact(
+                switch (this) {
+                    case ChangeTags(TagStep.Begin begin) -> begin.operation().estimateEncodedBytes();
+                    case ChangeTags(TagStep.Stage stage) -> stage.operation().estimateEncodedBytes();
+                    default -> 0;
+                });
+    }
+
     /** Returns the encoded {@code UpdateBatch} of this operation, or null if every range gets the whole operation. */
     default byte @Nullable [] findBatch() {
         return null;

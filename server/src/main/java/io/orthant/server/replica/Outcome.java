@@ -17,5 +17,7 @@ public enum Outcome {
     /** Not applied: the producer is new, and the range or its leader cannot remember another until one expires. */
     PRODUCER_LIMIT,
     /** Not applied: a restore has closed the range. */
-    FENCED
+    FENCED,
+    /** Not applied: the write creates tags, and a replica's node has no heap for their names. */
+    TAG_LIMIT
 }

@@ -5,7 +5,9 @@ import io.orthant.raft.Configuration;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.LocalReplica.WriteCallback;
+import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Stage;
@@ -33,6 +35,7 @@ final class Proposer {
         final long sequence;
         Outcome outcome = Outcome.DONE;
         long count;
+        long reservedTagBytes;
 
         Proposal(long index, Command command, WriteCallback callback) {
             Write write = command instanceof Command.ApplyWrite applyWrite ? applyWrite.write() : null;
@@ -73,6 +76,7 @@ final class Proposer {
     void proposeWrite(Write write, WriteCallback callback) {
         int maxProducerCount = ProducerTable.getMaxProducerCount(write);
         Write fence = ImportLanes.createFence(write);
+        LimitReport limits = combineLimits();
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = term.getDescriptor().interval();
@@ -80,20 +84,34 @@ final class Proposer {
             callback.onOutcome(Outcome.WRONG_RANGE, 0);
         } else if (!leader.hasLiveQuorum()) {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
-        } else if (!admitsProducer(write, maxProducerCount)) {
+        } else if (!admitsProducer(write, maxProducerCount, limits.producerUsagePercent())) {
             callback.onOutcome(Outcome.PRODUCER_LIMIT, 0);
         } else if (fence != null && hasLaterWrite(fence)) {
             callback.onOutcome(Outcome.STALE_SEQUENCE, 0);
         } else if (leader.isTransferring()
                 || (fence != null && term.getAppliedIndex() < inheritedIndex)
-                || !tryReserveMemory(write)) {
+                || !tryReserveMemory(write.operation(), limits.isDiskLow())) {
             callback.onOutcome(Outcome.BUSY, 0);
-        } else if (fence != null) {
-            proposeImportBatch(write, fence, maxProducerCount, callback);
         } else {
-            propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
+            proposeIfTagsFit(write, fence, maxProducerCount, limits.freeTagBytes(), callback);
+        }
+    }
+
+    private void proposeIfTagsFit(Write write, @Nullable Write fence, int maxProducerCount, long freeTagBytes, WriteCallback callback) {
+        TagBudget tags = memory.getTagBudget();
+        long tagBytes = tags.estimateNewBytes(write.operation(), freeTagBytes);
+        if (tagBytes > freeTagBytes) {
+            tags.recordRefusal();
+            callback.onOutcome(Outcome.TAG_LIMIT, 0);
+        } else if (tagBytes > 0 && tags.getReservedBytes() + tagBytes > freeTagBytes) {
+            callback.onOutcome(Outcome.BUSY, 0);
+        } else {
+            tags.reserveBytes(tagBytes);
+            Proposal proposal = fence != null ? proposeImportBatch(write, fence, maxProducerCount, callback) :
+                    propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
+            proposal.reservedTagBytes = tagBytes;
             if (isSave(write.operation())) {
-                lastSaveIndex = term.raft().getLog().getLastIndex();
+                lastSaveIndex = proposal.index;
             }
         }
     }
@@ -102,17 +120,15 @@ final class Proposer {
      * The fence records the import's sequence, which makes earlier requests of its producer stale. Both entries are ordinary
      * writes, so replicas of every release apply them alike. See journal/bug-import-not-ordered-with-its-producer.md.
      */
-    private void proposeImportBatch(Write batch, Write fence, int maxProducerCount, WriteCallback callback) {
+    private Proposal proposeImportBatch(Write batch, Write fence, int maxProducerCount, WriteCallback callback) {
         // A lane continues only after an acknowledgement, so an earlier attempt with this sequence has applied the
         // batch.
         boolean isDuplicate = hasLaterWrite(batch);
-        propose(
+        Proposal fenceProposal = propose(
                 null,
                 new Command.ApplyWrite(fence, takeElapsedMillis(), maxProducerCount),
                 isDuplicate ? callback : (_, _) -> {});
-        if (!isDuplicate) {
-            propose(null, new Command.ApplyWrite(batch, 0, maxProducerCount), callback);
-        }
+        return isDuplicate ? fenceProposal : propose(null, new Command.ApplyWrite(batch, 0, maxProducerCount), callback);
     }
 
     /** Returns whether the applied entries, or those of this term, have a higher sequence for the producer of {@code write}. */
@@ -145,7 +161,8 @@ final class Proposer {
             callback.accept(Outcome.WRONG_RANGE);
         } else if (isMoving
                 || !isSettled
-                || !ProducerBudget.admitsSplit(term.applier().getProducers(), getProducerUsagePercent())
+                || !ProducerBudget.admitsSplit(
+                        term.applier().getProducers(), combineLimits().producerUsagePercent())
                 || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
                 || !term.canChangeConfiguration()) {
             callback.accept(Outcome.BUSY);
@@ -173,6 +190,7 @@ final class Proposer {
         Proposal proposal = unapplied.peek();
         if (proposal != null && proposal.index == index) {
             unacknowledged.add(unapplied.remove());
+            memory.getTagBudget().releaseBytes(proposal.reservedTagBytes);
             proposal.callback.getTrace().endStage(Stage.APPLY, loop.getNanoTime());
             if (result instanceof RangeState.Result.Completed completed) {
                 proposal.outcome = completed.outcome();
@@ -191,6 +209,7 @@ final class Proposer {
 
     void close() {
         acknowledgeProposals();
+        unapplied.forEach(proposal -> memory.getTagBudget().releaseBytes(proposal.reservedTagBytes));
         unacknowledged.addAll(unapplied);
         unapplied.clear();
         while (!unacknowledged.isEmpty()) {
@@ -198,8 +217,7 @@ final class Proposer {
         }
     }
 
-    private boolean admitsProducer(Write write, int maxProducerCount) {
-        int usagePercent = getProducerUsagePercent();
+    private boolean admitsProducer(Write write, int maxProducerCount, int usagePercent) {
         ProducerTable table = term.applier().getProducers();
         return usagePercent < ProducerBudget.getLimitPercent(write, maxProducerCount)
                 || write.operation() instanceof Operation.PutMetadata
@@ -209,23 +227,37 @@ final class Proposer {
                         : table.hasUnsharedRecord(write.producerId()));
     }
 
-    private int getProducerUsagePercent() {
-        return memory.getProducerBudget().getUsagePercent();
+    private LimitReport combineLimits() {
+        return memory.getLimitExchange().combineReports(term.raft().getLog().getLatestConfiguration(), leader);
     }
 
-    private boolean tryReserveMemory(Write write) {
-        byte[] batch = write.operation().findBatch();
-        if (batch != null) {
-            RaftLog log = term.raft().getLog();
-            long unappliedBytes = log.getBytesBetween(term.getAppliedIndex(), log.getLastIndex());
-            return unappliedBytes <= memory.getUnappliedLimit() * (batch.length > Applier.SMALL_ENTRY_BYTES ? 1 : 2)
-                    && memory.tryReserve(batch.length);
-        }
-        if (!isSave(write.operation())) {
+    private boolean tryReserveMemory(Operation operation, boolean isDiskLow) {
+        int byteCount = operation.estimateEncodedBytes();
+        // The other steps are small, and an overload must not keep an admitted operation from ending.
+        if (byteCount == 0) {
             return true;
         }
+        boolean isLarge = byteCount > Applier.SMALL_ENTRY_BYTES;
+        RaftLog log = term.raft().getLog();
+        long unappliedBytes = log.getBytesBetween(term.getAppliedIndex(), log.getLastIndex());
         // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
-        return lastSaveIndex <= term.getAppliedIndex() && memory.tryReserve(1, true);
+        boolean isSave = isSave(operation);
+        if (unappliedBytes > memory.getUnappliedLimit() * (isLarge ? 1 : 2)
+                || (isSave && lastSaveIndex > term.getAppliedIndex())
+                || (operation instanceof Operation.ChangeTags(TagStep.Begin begin) && !admitsOpenOperation(begin))) {
+            return false;
+        }
+        boolean isBulk = isLarge || isSave;
+        return !(isBulk && isDiskLow) && memory.tryReserve(byteCount, isBulk);
+    }
+
+    /** An operation that equals an open one joins that one or is blocked by it. */
+    private boolean admitsOpenOperation(TagStep.Begin begin) {
+        TagOperationRegistry registry = term.applier().getView().tagRegistry();
+        return !begin.operation().isLarge()
+                || registry.estimateEncodedBytes() <= memory.getOpenOperationLimit()
+                || registry.openOperations().values().stream()
+                        .anyMatch(open -> open.begin().operation().equals(begin.operation()));
     }
 
     private static boolean isSave(Operation operation) {
@@ -239,11 +271,12 @@ final class Proposer {
         return elapsedMillis <= MAX_CLOCK_STEP_MILLIS ? elapsedMillis : 0;
     }
 
-    private void propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {
+    private Proposal propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {
         Proposal proposal =
                 new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), command, callback);
         uncommitted.add(proposal);
         unapplied.add(proposal);
         term.scheduleFlush();
+        return proposal;
     }
 }

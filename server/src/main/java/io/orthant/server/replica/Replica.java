@@ -84,6 +84,8 @@ final class Replica implements LocalReplica {
     private @Nullable Leadership leadership;
     private ReadView announcedView;
     private int announcedLeaderId;
+    private long tickCommitIndex;
+    private int stalledTicks;
     private boolean isFlushScheduled;
     private boolean isClosed;
 
@@ -155,6 +157,12 @@ final class Replica implements LocalReplica {
     long getDirtyBytes() {
         RaftLog log = raft.getLog();
         return log.getBytesBetween(persistence.getImageIndex(), log.getLastIndex()) + applier.getDeltaBytes();
+    }
+
+    /** Returns the heap of the uncommitted entries if none has committed for a second, and otherwise 0. */
+    long getStalledBytes() {
+        RaftLog log = raft.getLog();
+        return stalledTicks < TICKS_PER_SECOND ? 0 : log.getBytesBetween(raft.getCommitIndex(), log.getLastIndex());
     }
 
     /** Returns whether deleting or replacing this replica now could drop a right half that has no image of its own. */
@@ -339,6 +347,10 @@ final class Replica implements LocalReplica {
     }
 
     void tick(boolean avoidsLeadership) {
+        boolean isStalled = raft.getCommitIndex() == tickCommitIndex
+                && tickCommitIndex < raft.getLog().getLastIndex();
+        stalledTicks = isStalled ? Math.min(stalledTicks + 1, TICKS_PER_SECOND) : 0;
+        tickCommitIndex = raft.getCommitIndex();
         raft.setCanCampaign(!avoidsLeadership);
         if (persistence.isDurable() && !isWaitingForWitness()) {
             raft.tick();

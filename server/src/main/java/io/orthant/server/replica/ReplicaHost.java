@@ -20,6 +20,7 @@ import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.DigestReport;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.ReplicaMessages.ReplicaDeleted;
 import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
@@ -140,6 +141,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(ReplicaDeleted.class, (_, deleted) -> handleDeletedReplica(deleted));
         registerHandler(RecoveryRequest.class, surveyor::handleRequest);
         registerHandler(RecoveryReply.class, surveyor::handleReply);
+        registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
         transport.addDisconnectListener(this::handleDisconnect);
         StoreLoader.loadStore(environment, segmentFiles, stored -> openStore(stored, activator));
     }
@@ -479,6 +481,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         }
         snapshotSender.tick(replicas.values());
         checkpointer.startCheckpoints();
+        memory.getLimitExchange().tick(environment, transport, replicas.values());
         evictor.startSweepIfDue(replicas.values());
         defragmenter.startRoundIfDue(replicas.values());
         if (tickCount++ % Replica.TICKS_PER_SECOND == 0) {

@@ -16,7 +16,8 @@ public final class ReplicaMessages {
             DigestReport.class,
             ReplicaDeleted.class,
             RecoveryMessages.RecoveryRequest.class,
-            RecoveryMessages.RecoveryReply.class);
+            RecoveryMessages.RecoveryReply.class,
+            LimitReport.class);
 
     /**
      * The Raft messages of all ranges from one node to another, with the evidence that reveals a rolled-back disk.
@@ -47,6 +48,14 @@ public final class ReplicaMessages {
     public record ChunkResponse(long transferId, String fileName, long offset, byte @Nullable [] bytes) {}
 
     public record DigestReport(long rangeId, long index, int replicaId, long digest) {}
+
+    /**
+     * What the sender has space for. It is sent only near a limit, and once afterwards.
+     *
+     * @param producerUsagePercent 100 at the limit for new producers
+     * @param freeTagBytes the heap that further tag names may take
+     */
+    public record LimitReport(boolean isDiskLow, int producerUsagePercent, long freeTagBytes) {}
 
     private ReplicaMessages() {}
 }

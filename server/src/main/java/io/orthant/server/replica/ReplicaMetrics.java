@@ -12,6 +12,8 @@ final class ReplicaMetrics {
     private final AtomicLong leaderlessCount = new AtomicLong();
     private final AtomicLong segmentBytes = new AtomicLong();
     private final AtomicLong dirtyBytes = new AtomicLong();
+    private final AtomicLong tagNameBytes = new AtomicLong();
+    private final AtomicLong tagNameLimitBytes = new AtomicLong();
 
     ReplicaMetrics(MeterRegistry registry) {
         registry.gauge("orthant.replicas", replicaCount);
@@ -20,6 +22,8 @@ final class ReplicaMetrics {
         registry.gauge("orthant.replicas.leaderless", leaderlessCount);
         registry.gauge("orthant.segment.bytes", segmentBytes);
         registry.gauge("orthant.dirty.bytes", dirtyBytes);
+        registry.gauge("orthant.tag.names.bytes", tagNameBytes);
+        registry.gauge("orthant.tag.names.limit.bytes", tagNameLimitBytes);
     }
 
     void update(Collection<Replica> replicas, NodeStore store, MemoryBudget memory) {
@@ -33,5 +37,7 @@ final class ReplicaMetrics {
                 .count());
         segmentBytes.set(store.getSegmentFiles().getTotalBytes());
         dirtyBytes.set(memory.getUsedBytes());
+        tagNameBytes.set(memory.getTagBudget().getUsedBytes());
+        tagNameLimitBytes.set(memory.getTagBudget().getLimitBytes());
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,18 +34,21 @@ final class SnapshotReceiver {
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_RETRY_COUNT = 6;
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final ReplicaRegistry host;
     private final SnapshotInstaller installer;
     private final Environment environment;
     private final Map<Long, Transfer> transfers = new TreeMap<>();
     private long nextRequestNanos;
+    private long nextWarningNanos;
 
     SnapshotReceiver(ReplicaRegistry host, Environment environment) {
         this.host = host;
         installer = new SnapshotInstaller(host);
         this.environment = environment;
         nextRequestNanos = environment.loop().getNanoTime();
+        nextWarningNanos = nextRequestNanos;
     }
 
     void handleOffer(String senderNodeId, SnapshotOffer offer) {
@@ -53,12 +57,41 @@ final class SnapshotReceiver {
         if (!transfers.containsKey(rangeId)
                 && transfers.size() < MAX_TRANSFER_COUNT
                 && installer.needsSnapshot(offer)
-                && (host.findReplica(rangeId) != null
-                        || host.getMemory().getProducerBudget().admitsReplica(offer.image()))) {
+                && hasSpaceFor(offer.image())) {
             Transfer transfer = new Transfer(senderNodeId, offer);
             transfers.put(rangeId, transfer);
             transfer.advance();
         }
+    }
+
+    /** The sender repeats its offer. A lagging replica needs no memory beyond what its leader has admitted for it. */
+    private boolean hasSpaceFor(RangeImage image) {
+        MemoryBudget memory = host.getMemory();
+        long fileBytes = Stream.concat(
+                        Stream.of(image), transfers.values().stream().map(transfer -> transfer.offer.image()))
+                .flatMap(other -> other.files().stream())
+                .mapToLong(StoredFile::size)
+                .sum();
+        boolean isNew = host.findReplica(image.descriptor().getRangeId()) == null;
+        String resource;
+        if (!memory.hasDiskSpaceFor(fileBytes)) {
+            resource = "disk space for " + fileBytes + " bytes";
+        } else if (isNew && !memory.getProducerBudget().admitsReplica(image)) {
+            resource = "heap for its producer table";
+        } else if (isNew && !memory.getTagBudget().admitsReplica()) {
+            resource = "heap for tag names";
+        } else {
+            return true;
+        }
+        long nowNanos = environment.loop().getNanoTime();
+        if (nowNanos - nextWarningNanos >= 0) {
+            nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+            LOGGER.warn(
+                    "The snapshot of range {} waits, because this node lacks {}",
+                    image.descriptor().interval(),
+                    resource);
+        }
+        return false;
     }
 
     void handleChunk(ChunkResponse response) {

@@ -1,7 +1,6 @@
 package io.orthant.server.coordinator.write;
 
 import io.orthant.server.replica.Operation;
-import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -27,11 +26,7 @@ final class WriteBudget {
     }
 
     static int getByteCount(Operation operation) {
-        if (operation instanceof Operation.ChangeTags(TagStep.Stage(long _, TagOperation.Save save))) {
-            return save.expression().length();
-        }
-        byte[] batch = operation.findBatch();
-        return batch == null ? 0 : batch.length;
+        return operation.estimateEncodedBytes();
     }
 
     /** Returns what {@code operation} counts against the budget. */

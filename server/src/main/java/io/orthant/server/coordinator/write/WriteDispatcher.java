@@ -301,6 +301,8 @@ final class WriteDispatcher {
             failPart(part, Cause.STALE_SEQUENCE);
         } else if (isCurrent && outcome == Outcome.PRODUCER_LIMIT) {
             failPart(part, Cause.PRODUCER_LIMIT);
+        } else if (isCurrent && outcome == Outcome.TAG_LIMIT) {
+            failPart(part, Cause.TAG_LIMIT);
         } else if (isCurrent && outcome == Outcome.FENCED) {
             failPart(part, Cause.FENCED);
         } else if (isCurrent && outcome == Outcome.BUSY) {

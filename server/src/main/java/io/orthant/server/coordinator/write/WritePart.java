@@ -20,6 +20,7 @@ final class WritePart {
     final WriteRequest request;
     final IdInterval interval;
     final Operation operation;
+    private final int byteCount;
 
     /** Whether the relay of the leader's cell should coordinate this part. */
     boolean usesCellRelay;
@@ -48,6 +49,7 @@ final class WritePart {
         this.request = request;
         this.interval = interval;
         this.operation = operation;
+        byteCount = WriteBudget.getByteCount(operation);
         this.hasUnknownOutcome = hasUnknownOutcome;
     }
 
@@ -60,7 +62,7 @@ final class WritePart {
     }
 
     int getByteCount() {
-        return WriteBudget.getByteCount(operation);
+        return byteCount;
     }
 
     Write toWrite() {

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.storage.TagNameUsage;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
@@ -28,7 +29,8 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         STALE_SEQUENCE,
         PRODUCER_LIMIT,
         /** A restore has closed the range. */
-        FENCED
+        FENCED,
+        TAG_LIMIT
     }
 
     /** @param mayApply false only if every attempt was certainly not sent or was refused */
@@ -72,6 +74,14 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
                     ErrorCode.LIMIT_EXCEEDED,
                     "too many producer IDs within a day: the limit is " + Write.MAX_PRODUCER_COUNT
                             + " per range, and a sixth of the heap per node; reuse a producer_id, or send none."
+                            + " Refused for IDs " + location,
+                    failedRanges);
+        }
+        if (hasCause(Cause.TAG_LIMIT)) {
+            return new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "too many tags: their names may take a sixth of a node's heap, at " + TagNameUsage.OVERHEAD_BYTES
+                            + " bytes each plus their length; drop tags, write only to existing ones, or raise the heap."
                             + " Refused for IDs " + location,
                     failedRanges);
         }

@@ -46,6 +46,11 @@ public sealed interface TagOperation {
         return targets().overlaps(other.targets()) || readsResultOf(other) || other.readsResultOf(this);
     }
 
+    /** Returns whether the operation is too large to be logged at each poll for its locks, or by all open operations at once. */
+    default boolean isLarge() {
+        return estimateEncodedBytes() > 16 << 10;
+    }
+
     /** Returns about the size of this operation in a message or a log entry. */
     default long estimateEncodedBytes() {
         return estimateEncodedBytes(targets())

@@ -1,0 +1,169 @@
+package io.orthant.server.replica;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagNameUsage;
+import io.orthant.server.codec.Checksums;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.Environment;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Bounds the heap of a node's tag names, which no checkpoint or eviction releases, by refusing writes that create tags (I8). */
+final class TagBudget {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TagBudget.class);
+
+    /** Even the smallest heap holds 80,000 tags. */
+    private static final long MIN_LIMIT_BYTES = 16 << 20;
+
+    /** An update with a name takes at least 4 bytes of a batch, and a replace stores the name twice. */
+    private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagNameUsage.OVERHEAD_BYTES / 4 + 1);
+
+    /** The three leaders of a replica group may fill the same free space at once, and a rebuilt node must hold the result. */
+    private static final int SNAPSHOT_LIMIT_FACTOR = 3;
+
+    private final long limitBytes;
+    private final BackgroundMeasurement measurement = new BackgroundMeasurement();
+    private long usedBytes;
+    private long measuredBytes;
+
+    /** {@link TagNameUsage#getCreatedBytes} when {@link #measuredBytes} was current. */
+    private long measuredCreatedBytes = TagNameUsage.getCreatedBytes();
+
+    /** For the entries that this node has proposed, and that {@link #usedBytes} does not reflect yet. */
+    private long reservedBytes;
+
+    private long releasedBytes;
+    private boolean hasLoggedRefusal;
+
+    TagBudget(long heapBytes) {
+        limitBytes = Math.max(heapBytes / 6, MIN_LIMIT_BYTES);
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
+    long getFreeBytes() {
+        return Math.max(0, limitBytes - usedBytes);
+    }
+
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    boolean isHalfFull() {
+        return usedBytes > limitBytes / 2;
+    }
+
+    boolean admitsReplica() {
+        return usedBytes < SNAPSHOT_LIMIT_FACTOR * limitBytes;
+    }
+
+    void reserveBytes(long byteCount) {
+        reservedBytes += byteCount;
+    }
+
+    /** Takes effect with the next {@link #updateUsage}, which sees what the entry has created. */
+    void releaseBytes(long byteCount) {
+        releasedBytes += byteCount;
+    }
+
+    void recordRefusal() {
+        if (!hasLoggedRefusal) {
+            hasLoggedRefusal = true;
+            LOGGER.warn(
+                    "Refused a write that creates too many tags: tag names take {} of {} bytes on this node; drop tags, or raise the heap of all nodes",
+                    usedBytes,
+                    limitBytes);
+        }
+    }
+
+    /**
+     * Returns an upper bound of the heap of the names that {@code operation} creates. If the result and the reservations
+     * exceed half of {@code freeBytes}, it counts only names that are new; it stops counting above {@code freeBytes}.
+     */
+    long estimateNewBytes(Operation operation, long freeBytes) {
+        byte[] batch = operation.findBatch();
+        if (batch != null) {
+            long maxBytes = (long) batch.length * MAX_BYTES_PER_BATCH_BYTE;
+            return reservedBytes + maxBytes <= freeBytes / 2
+                    ? maxBytes
+                    : countNewBytes(batch, operation instanceof Operation.ChangeTags ? 2 : 1, freeBytes);
+        }
+        if (operation instanceof Operation.ChangeTags(TagStep.Stage stage)
+                && (stage.operation() instanceof TagOperation.Save
+                        || stage.operation() instanceof TagOperation.Replace)) {
+            return stage.operation().targets().names().stream()
+                    .map(name -> name.getBytes(StandardCharsets.UTF_8))
+                    .filter(name -> !TagNameUsage.isStored(name, 0, name.length))
+                    .mapToLong(name -> 2L * (TagNameUsage.OVERHEAD_BYTES + name.length))
+                    .sum();
+        }
+        return 0;
+    }
+
+    private static long countNewBytes(byte[] batch, int copyCount, long freeBytes) {
+        IntObjectMap<Boolean> nameChecksums = new IntObjectHashMap<>();
+        long byteCount = 0;
+        for (UpdateBatch.Cursor update = UpdateBatch.wrap(batch).openCursor();
+                byteCount <= freeBytes && update.next(); ) {
+            int offset = update.getTagOffset();
+            int length = update.getTagLength();
+            if ((update.getKind() == UpdateBatch.Kind.ADD || update.getKind() == UpdateBatch.Kind.CLEAR)
+                    && !TagNameUsage.isStored(batch, offset, length)
+                    && nameChecksums.put(Checksums.computeCrc32c(ByteBuffer.wrap(batch, offset, length)), Boolean.TRUE)
+                            == null) {
+                byteCount += (long) copyCount * (TagNameUsage.OVERHEAD_BYTES + length);
+            }
+        }
+        return byteCount;
+    }
+
+    /** @param versions the published version of each replica */
+    void updateUsage(Environment environment, List<RangeVersion> versions) {
+        long unsharedBytes = 0;
+        long dropCount = 0;
+        for (RangeVersion version : versions) {
+            unsharedBytes += TagNameUsage.getMaxBytes(version);
+            dropCount += TagNameUsage.getDropCount(version);
+        }
+        long createdBytes = TagNameUsage.getCreatedBytes();
+        if (unsharedBytes <= limitBytes / 2) {
+            measuredBytes = unsharedBytes;
+            measuredCreatedBytes = createdBytes;
+            hasLoggedRefusal = false;
+        } else {
+            measurement.startIfDue(
+                    environment,
+                    List.of(unsharedBytes, dropCount),
+                    () -> {
+                        versions.forEach(RangeVersion::retain);
+                        return () -> measureAndRelease(versions);
+                    },
+                    distinctBytes -> {
+                        measuredBytes = distinctBytes;
+                        measuredCreatedBytes = createdBytes;
+                    });
+        }
+        usedBytes = Math.min(unsharedBytes, measuredBytes + createdBytes - measuredCreatedBytes);
+        reservedBytes -= releasedBytes;
+        releasedBytes = 0;
+    }
+
+    private static long measureAndRelease(List<RangeVersion> versions) {
+        long byteCount = TagNameUsage.countDistinctBytes(versions);
+        versions.forEach(RangeVersion::release);
+        return byteCount;
+    }
+}

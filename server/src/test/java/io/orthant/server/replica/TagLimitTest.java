@@ -1,0 +1,85 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The names have 250 bytes, so the followers' limit of 16 MiB is about 40,000 tags. The leader's is twice that. */
+class TagLimitTest extends AdmissionFixture {
+    @Override
+    long getHeapBytes(String nodeId) {
+        return nodeId.equals("n1") ? 192 << 20 : 96 << 20;
+    }
+
+    @Test
+    void refusesNewTagsAtTheLimitOfAFollowerUntilSomeAreDropped() {
+        int tagCount = 0;
+        for (int step : new int[] {8_000, 1_000, 100, 1}) {
+            while (tagCount < 50_000 && addTags("full:", tagCount, step) == Outcome.DONE) {
+                tagCount += step;
+            }
+        }
+        assertThat(tagCount).isBetween(39_000, 41_000);
+        assertThat(addTags("other:", 0, 1)).hasToString("TAG_LIMIT");
+        assertThat(stageOperation(1, TagOperation.Save.parse(toName("other:", 1), "ALL")))
+                .hasToString("TAG_LIMIT");
+
+        // A split copies no name, and neither it nor the limit stops a write that creates no tag.
+        split(1);
+        assertThat(addTags("full:", 0, 1_000)).isEqualTo(Outcome.DONE);
+        assertThat(proposeOnce(createUpdate(Kind.REMOVE, "other:", 0, 10))).isEqualTo(Outcome.DONE);
+        UpdateBatch deletion = new UpdateBatch.Builder()
+                .append(Kind.DELETE_USERS, UpdateBatch.NO_TAG, IdSet.of(1))
+                .build();
+        assertThat(proposeOnce(new Operation.Update(deletion.getBytes()))).isEqualTo(Outcome.DONE);
+
+        for (long rangeId = 0; rangeId < 2; rangeId++) {
+            Operation stage =
+                    new Operation.ChangeTags(new TagStep.Stage(2, new TagOperation.Drop(TagSet.ofPrefix("full:1"))));
+            Operation resolve = new Operation.ChangeTags(new TagStep.Resolve(2, true, 0));
+            assertThat(awaitOutcome(startOperation("n1", rangeId, stage))).isEqualTo(Outcome.DONE);
+            assertThat(awaitOutcome(startOperation("n1", rangeId, resolve))).isEqualTo(Outcome.DONE);
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(addTags("other:", 0, 10_000)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void refusesOneRequestThatAloneExceedsTheLimit() {
+        addUsers(0, 1);
+
+        assertThat(addTags("huge:", 0, 90_000)).hasToString("TAG_LIMIT");
+
+        assertThat(hosts.get("n1").findReplica(0).getView().data().hasTagWithPrefix("huge:"))
+                .isFalse();
+    }
+
+    private Outcome stageOperation(long operationId, TagOperation operation) {
+        return proposeOnce(new Operation.ChangeTags(new TagStep.Stage(operationId, operation)));
+    }
+
+    private Outcome addTags(String prefix, int firstIndex, int tagCount) {
+        simulation.runFor(Duration.ofMillis(300));
+        return proposeOnce(createUpdate(Kind.ADD, prefix, firstIndex, tagCount));
+    }
+
+    private static Operation createUpdate(Kind kind, String prefix, int firstIndex, int tagCount) {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int index = firstIndex; index < firstIndex + tagCount; index++) {
+            batch.append(kind, toName(prefix, index), IdSet.of(1));
+        }
+        return new Operation.Update(batch.build().getBytes());
+    }
+
+    private static String toName(String prefix, int index) {
+        String name = prefix + index;
+        return name + "x".repeat(250 - name.length());
+    }
+}
