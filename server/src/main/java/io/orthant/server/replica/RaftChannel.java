@@ -5,6 +5,7 @@ import io.orthant.raft.RaftMessage;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Pacer;
 import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
@@ -28,8 +29,9 @@ final class RaftChannel {
         void onEnvelope(String senderNodeId, Envelope envelope);
     }
 
-    private static final class Peer {
+    private final class Peer {
         final String nodeId;
+        final HeartbeatBypass bypass = new HeartbeatBypass(loop.getNanoTime());
         long bootId;
         /** The peer has reported, during this boot, what it saw of earlier ones; until then it is told no position. */
         boolean isVerified;
@@ -47,6 +49,7 @@ final class RaftChannel {
         }
     }
 
+    private final EventLoop loop;
     private final Transport transport;
     private final RollbackDetector rollbackDetector;
     private final Listener listener;
@@ -56,6 +59,7 @@ final class RaftChannel {
     private final Pacer pacer;
 
     RaftChannel(Environment environment, Transport transport, RollbackDetector rollbackDetector, Listener listener) {
+        loop = environment.loop();
         pacer = new Pacer(environment.loop(), Pacing.forRaftFrames(environment.workers()), this::sendPendingFrames);
         this.transport = transport;
         this.rollbackDetector = rollbackDetector;
@@ -139,16 +143,24 @@ final class RaftChannel {
     }
 
     private void sendFrame(Peer peer) {
-        RaftFrame frame = new RaftFrame(
-                bootId,
-                peer.bootId,
-                peer.isVerified ? rollbackDetector.getReportablePosition() : 0,
-                rollbackDetector.getPeerPosition(peer.nodeId),
-                peer.envelopes);
+        RaftFrame frame = createFrame(peer, peer.envelopes);
+        List<Envelope> copies = peer.bypass.recordFrame(peer.envelopes, peer.queuedBytes, loop.getNanoTime());
         peer.sentPosition = frame.position();
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;
         peer.hasRecentFrame = true;
         transport.send(peer.nodeId, Transport.Lane.REPLICATION, frame);
+        if (!copies.isEmpty()) {
+            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, createFrame(peer, copies));
+        }
+    }
+
+    private RaftFrame createFrame(Peer peer, List<Envelope> envelopes) {
+        return new RaftFrame(
+                bootId,
+                peer.bootId,
+                peer.isVerified ? rollbackDetector.getReportablePosition() : 0,
+                rollbackDetector.getPeerPosition(peer.nodeId),
+                envelopes);
     }
 }

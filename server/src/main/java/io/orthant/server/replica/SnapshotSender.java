@@ -12,6 +12,8 @@ import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.transport.Transport;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,21 @@ final class SnapshotSender {
     /** A receiver that is busy or fetching ignores offers, so repeating them sooner gains little. */
     private static final long OFFER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A larger image, which has many producers or tag names, is offered as its {@link OfferPacer} allows. */
+    private static final long SMALL_IMAGE_BYTES = 64 << 10;
+    /** A transfer that has requested no chunk for this long has ended. Its receiver repeats a request twice as often. */
+    private static final long TRANSFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The pinned files of the images that one recipient was offered. */
+    private static final class OfferedFiles {
+        final Set<String> names = new HashSet<>();
+        long transferEndNanos;
+
+        OfferedFiles(long nowNanos) {
+            transferEndNanos = nowNanos;
+        }
+    }
+
     private record Recipient(long rangeId, Member member) {}
 
     /** Keeps a file readable while a transfer uses it, even if a compaction deletes it. */
@@ -43,6 +60,8 @@ final class SnapshotSender {
     private final Checkpointer checkpointer;
     private final Map<String, Pin> pins = new HashMap<>();
     private final Map<Recipient, Long> offerNanos = new HashMap<>();
+    private final Map<Recipient, OfferedFiles> offeredFiles = new LinkedHashMap<>();
+    private final Map<String, OfferPacer> pacersByNodeId = new HashMap<>();
     private final Map<Long, Set<Member>> waitingForImage = new HashMap<>();
 
     SnapshotSender(Environment environment, Transport transport, SegmentFiles segmentFiles, Checkpointer checkpointer) {
@@ -60,6 +79,8 @@ final class SnapshotSender {
                 environment.workers().execute(Priority.BACKGROUND, pin.file()::release);
             }
         }
+        offeredFiles.values().forEach(offered -> offered.names.retainAll(pins.keySet()));
+        offeredFiles.values().removeIf(offered -> offered.names.isEmpty());
         offerNanos.values().removeIf(nanos -> nowNanos - nanos > OFFER_INTERVAL_NANOS);
         for (Replica replica : replicas) {
             Leader leader = replica.getRaft().getLeaderRole();
@@ -116,9 +137,7 @@ final class SnapshotSender {
             sendChunk(nodeId, request, null);
             return;
         }
-        // The receiver fetches the files one after another, so a request keeps those of the same range alive too.
-        long nowNanos = environment.loop().getNanoTime();
-        pins.replaceAll((_, other) -> other.usedNanos() == pin.usedNanos() ? new Pin(other.file(), nowNanos) : other);
+        recordTransfer(nodeId, request.fileName());
         pin.file().retain();
         // The receiver's budget paces the requests. The leader's is the smallest of its group, and would bound the
         // repair.
@@ -126,6 +145,23 @@ final class SnapshotSender {
             byte[] bytes = readChunk(pin.file(), offset);
             environment.loop().execute(() -> sendChunk(nodeId, request, bytes));
         });
+    }
+
+    /** The receiver fetches the files one after another, so a request keeps the others that it was offered with them pinned too. */
+    private void recordTransfer(String nodeId, String fileName) {
+        long nowNanos = environment.loop().getNanoTime();
+        offeredFiles.forEach((recipient, offered) -> {
+            if (recipient.member().nodeId().equals(nodeId) && offered.names.contains(fileName)) {
+                offered.names.forEach(name -> pins.computeIfPresent(name, (_, pin) -> new Pin(pin.file(), nowNanos)));
+                offered.transferEndNanos = nowNanos + TRANSFER_TIMEOUT_NANOS;
+                getPacer(nodeId).recordTransfer(recipient.rangeId(), nowNanos);
+            }
+        });
+    }
+
+    private OfferPacer getPacer(String nodeId) {
+        return pacersByNodeId.computeIfAbsent(
+                nodeId, _ -> new OfferPacer(environment.loop().getNanoTime()));
     }
 
     /** Releases {@code file}. Returns null if it is damaged. */
@@ -142,10 +178,20 @@ final class SnapshotSender {
 
     private void sendOffer(Replica replica, RangeImage image, Member member) {
         long nowNanos = environment.loop().getNanoTime();
-        if (offerNanos.putIfAbsent(new Recipient(replica.getRangeId(), member), nowNanos) != null) {
+        Recipient recipient = new Recipient(replica.getRangeId(), member);
+        if (offerNanos.containsKey(recipient)) {
             return;
         }
+        OfferedFiles offered = offeredFiles.computeIfAbsent(recipient, _ -> new OfferedFiles(nowNanos));
+        long imageBytes = image.estimateEncodedBytes();
+        if (imageBytes > SMALL_IMAGE_BYTES
+                && (nowNanos - offered.transferEndNanos < 0
+                        || !getPacer(member.nodeId()).tryAcquire(replica.getRangeId(), imageBytes, nowNanos))) {
+            return;
+        }
+        offerNanos.put(recipient, nowNanos);
         for (SegmentFile file : replica.getPersistence().getFiles()) {
+            offered.names.add(file.getName());
             if (pins.put(file.getName(), new Pin(file, nowNanos)) == null) {
                 file.retain();
             }
