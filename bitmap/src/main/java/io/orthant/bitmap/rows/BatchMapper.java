@@ -18,6 +18,7 @@ final class BatchMapper {
     private static final int MAX_BATCHED_CARDINALITY = 256;
 
     private static final int PREFETCH_COUNT = 32;
+    private static final int MAX_INITIAL_BYTES = 4 << 20;
 
     private final RowDictionary dictionary;
 
@@ -47,7 +48,8 @@ final class BatchMapper {
 
     UpdateBatch mapBatch(UpdateBatch batch, SuppressedRows suppressed) {
         searchIds(batch);
-        UpdateBatch.Builder result = new UpdateBatch.Builder(batch.getBytes().length);
+        // Rows take far less than string IDs.
+        UpdateBatch.Builder result = new UpdateBatch.Builder(Math.min(batch.getBytes().length, MAX_INITIAL_BYTES));
         IdSet.Builder sortedRows = new IdSet.Builder();
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
             if (update.getKind() == UpdateBatch.Kind.ADD && suppressed.isEmpty() && hasOnlyWholeTiles(update)) {

@@ -97,7 +97,8 @@ final class Proposer {
         }
     }
 
-    private void proposeIfTagsFit(Write write, @Nullable Write fence, int maxProducerCount, long freeTagBytes, WriteCallback callback) {
+    private void proposeIfTagsFit(
+            Write write, @Nullable Write fence, int maxProducerCount, long freeTagBytes, WriteCallback callback) {
         TagBudget tags = memory.getTagBudget();
         long tagBytes = tags.estimateNewBytes(write.operation(), freeTagBytes);
         if (tagBytes > freeTagBytes) {
@@ -107,8 +108,9 @@ final class Proposer {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
             tags.reserveBytes(tagBytes);
-            Proposal proposal = fence != null ? proposeImportBatch(write, fence, maxProducerCount, callback) :
-                    propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
+            Proposal proposal = fence != null
+                    ? proposeImportBatch(write, fence, maxProducerCount, callback)
+                    : propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
             proposal.reservedTagBytes = tagBytes;
             if (isSave(write.operation())) {
                 lastSaveIndex = proposal.index;
@@ -128,7 +130,9 @@ final class Proposer {
                 null,
                 new Command.ApplyWrite(fence, takeElapsedMillis(), maxProducerCount),
                 isDuplicate ? callback : (_, _) -> {});
-        return isDuplicate ? fenceProposal : propose(null, new Command.ApplyWrite(batch, 0, maxProducerCount), callback);
+        return isDuplicate
+                ? fenceProposal
+                : propose(null, new Command.ApplyWrite(batch, 0, maxProducerCount), callback);
     }
 
     /** Returns whether the applied entries, or those of this term, have a higher sequence for the producer of {@code write}. */

@@ -30,8 +30,11 @@ public final class WriteCoordinator {
     /** A part becomes one message and one log entry, and this is their limit. */
     public static final int MAX_BATCH_BYTES = 64 << 20;
 
-    /** A request is on the heap whole, in parts, and as log entries. */
-    private static final int MAX_REQUEST_HEAP_DIVISOR = 3;
+    /**
+     * A request is on the heap whole, in parts, as log entries and as decoded commands, while its node may hold and decode
+     * another leader's entry of the same size.
+     */
+    private static final int MAX_REQUEST_HEAP_DIVISOR = 8;
 
     private final Environment environment;
     private final ClusterView view;
@@ -153,10 +156,11 @@ public final class WriteCoordinator {
     private CompletableFuture<Long> submit(
             Operation operation, WriteOptions options, ProducerPool.@Nullable Producer lane) {
         long charge = WriteBudget.computeCharge(operation);
-        if (charge > environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR) {
+        int byteCount = WriteBudget.getByteCount(operation);
+        if (byteCount > environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR) {
             return CompletableFuture.failedFuture(new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "applying the request needs about " + charge + " bytes, and the limit for this heap is "
+                    "the request encodes to " + byteCount + " bytes, and the limit for this heap is "
                             + environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR + "; send fewer pairs per request"));
         }
         if (!budget.tryReserve(charge)) {

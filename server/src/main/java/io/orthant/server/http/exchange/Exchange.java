@@ -22,6 +22,9 @@ final class Exchange {
     /** A buffered body holds its memory reservation, so a silent sender loses it soon. */
     private static final Duration BODY_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Parsing string IDs takes about five times the size of their body. */
+    private static final long MAX_BODY_BYTES_FOR_HEAP = Runtime.getRuntime().maxMemory() / 8;
+
     private final ConnectionHandler connection;
     private final Dispatcher dispatcher;
     private final Request request;
@@ -91,12 +94,19 @@ final class Exchange {
         }
     }
 
+    private long getMaxBodyBytes() {
+        return Math.min(getEndpoint().input().getMaxBodyBytes(), MAX_BODY_BYTES_FOR_HEAP);
+    }
+
     private void checkBodyLimit(long byteCount) {
-        long maxBytes = getEndpoint().input().getMaxBodyBytes();
+        long maxBytes = getMaxBodyBytes();
         if (byteCount > maxBytes) {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the body of " + getEndpoint().getName() + " is limited to " + (maxBytes >> 20) + " MiB");
+                    "the body of " + getEndpoint().getName() + " is limited to " + (maxBytes >> 20) + " MiB"
+                            + (maxBytes < getEndpoint().input().getMaxBodyBytes()
+                                    ? ", an eighth of this node's heap"
+                                    : ""));
         }
     }
 
@@ -104,8 +114,7 @@ final class Exchange {
     private void growBody(long byteCount) {
         checkBodyLimit(byteCount);
         if (byteCount > body.capacity()) {
-            long maxBytes = HttpUtil.getContentLength(
-                    request.getHead(), getEndpoint().input().getMaxBodyBytes());
+            long maxBytes = HttpUtil.getContentLength(request.getHead(), getMaxBodyBytes());
             int capacity = (int) Math.clamp(2L * body.capacity(), byteCount, Math.max(byteCount, maxBytes));
             request.reserveMemory(capacity - body.capacity());
             body = Unpooled.wrappedBuffer(new byte[capacity]).clear().writeBytes(body);

@@ -93,7 +93,10 @@ final class UpdatesReader {
             throw new IllegalArgumentException("the field \"" + missingName + "\" is required");
         }
         if (scheme.hasStrings()) {
-            batch.append(kind, tag, IdSet.ofStrings(stringIds));
+            IdSet ids = IdSet.ofStrings(stringIds);
+            // The objects take more than the whole body, and the batch is about to grow by as much.
+            stringIds.clear();
+            batch.append(kind, tag, ids);
         } else {
             batch.append(kind, tag, userIds, idCount);
         }
