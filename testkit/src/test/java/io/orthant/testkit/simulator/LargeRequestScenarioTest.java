@@ -29,7 +29,6 @@ class LargeRequestScenarioTest {
                 scenario.getEndpoint().findCore().getWrites().update(batch, OPTIONS);
 
         String outcome = scenario.simulation.awaitResult(update.handle((_, error) -> String.valueOf(error)));
-        assertThat(outcome)
-                .contains("the limit for this heap is 2097152");
+        assertThat(outcome).contains("the limit for this heap is 2097152");
     }
 }
