@@ -128,13 +128,18 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns a builder with the URLs of all nodes and the admin's credentials. */
     public ClientBuilder createClientBuilder() throws IOException {
-        ClientBuilder builder = OrthantClient.builder().urls(getUrls());
         Path security = getSecurityDirectory();
         return security == null
-                ? builder
-                : builder.trustedCertificates(security.resolve(SecurityDirectory.CA_CERTIFICATE))
-                        .token(Files.readString(security.resolve(SecurityDirectory.ADMIN_TOKEN))
-                                .strip());
+                ? OrthantClient.builder().urls(getUrls())
+                : createTlsClientBuilder(security)
+                        .token(LauncherToken.selectToken(
+                                security.resolve(SecurityDirectory.ADMIN_TOKEN), createTlsClientBuilder(security)));
+    }
+
+    private ClientBuilder createTlsClientBuilder(Path security) {
+        return OrthantClient.builder()
+                .urls(getUrls())
+                .trustedCertificates(security.resolve(SecurityDirectory.CA_CERTIFICATE));
     }
 
     /** Starts a node unless it runs, without waiting for it. */
@@ -193,6 +198,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until a count through the node succeeds. */
     public void awaitReady(String nodeId) throws IOException {
+        if (file.secure()) {
+            // Only a node that knows the tokens can tell which one to use.
+            try (OrthantClient client = connectDirectly(getNode(nodeId))) {
+                children.waitUntil(nodeId + " is ready", () -> {
+                    client.get("/readyz", Map.class);
+                    return null;
+                });
+            }
+        }
         try (OrthantClient client = connectDirectly(getNode(nodeId))) {
             children.waitUntil(nodeId + " serves", () -> {
                 try {
@@ -210,10 +224,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every node answers a count and every range has a leader. */
     public void awaitServing() throws IOException {
+        for (LocalNode node : getNodes()) {
+            awaitReady(node.nodeId());
+        }
         try (OrthantClient client = connectDirectly(getNodes().getFirst())) {
-            for (LocalNode node : getNodes()) {
-                awaitReady(node.nodeId());
-            }
             children.waitUntil(
                     "every range has a leader",
                     () -> client.getRanges().stream()

@@ -162,11 +162,12 @@ final class NodeTracker {
             boolean isOverdue = environment.loop().getNanoTime() - startNanos > DEAD_NANOS;
             return isOverdue ? Condition.DEAD : Condition.DOWN;
         }
-        if (node.state() == NodeState.DEAD) {
-            return Condition.DEAD;
-        }
+        // Also if it is dead: the operator has explained its silence, which must not hold up any repair.
         if (directory.isDraining(nodeId)) {
             return Condition.DRAINING;
+        }
+        if (node.state() == NodeState.DEAD) {
+            return Condition.DEAD;
         }
         return node.state().isRunning() ? Condition.ACTIVE : Condition.DOWN;
     }

@@ -68,6 +68,22 @@ class NodeRemovalTest {
     }
 
     @Test
+    void deadNodeIsRemovedWhileDrainedNodesAreSwitchedOff() {
+        PlacementCluster cluster = PlacementCluster.found(5, 7, 0);
+        for (String nodeId : List.of("n4", "n5", "n6")) {
+            cluster.await(cluster.getAdmin("n0").drainNode(nodeId, TIMEOUT));
+            cluster.killNode(nodeId);
+        }
+        String deadNodeId = cluster.listRanges().getFirst().getVoterNodeIds().getFirst();
+        cluster.killNode(deadNodeId);
+        cluster.runFor(40);
+
+        cluster.await(cluster.getAdmin().removeNode(deadNodeId, TIMEOUT));
+
+        cluster.waitUntil(cluster::isFullyReplicated);
+    }
+
+    @Test
     void noNodeIsSafeToStopRightAfterAnotherHasExited() {
         PlacementCluster cluster = PlacementCluster.found(4, 3, 0);
         cluster.runFor(5);

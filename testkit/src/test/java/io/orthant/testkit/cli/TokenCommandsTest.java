@@ -49,6 +49,10 @@ class TokenCommandsTest {
                 return error.getCode() == ErrorCode.UNAUTHENTICATED;
             });
             assertThat(shell.runOrthant("token", "revoke", "bootstrap")).isEmpty();
+
+            Path clusterDirectory = cluster.getLauncher().getSecurityDirectory().getParent();
+            shell.runOrthant("cluster", "status", "--data-dir", clusterDirectory);
+            shell.runOrthant("cluster", "start", "--data-dir", clusterDirectory);
         }
     }
 

@@ -12,7 +12,7 @@ public record NodeFacts(String nodeId, String zone, Condition condition, boolean
         ACTIVE,
         /** Keeps its replicas and receives none. */
         DOWN,
-        /** Running; its replicas are replaced. */
+        /** Drained or removed by an operator; its replicas are replaced. */
         DRAINING,
         /** Not running; its replicas are replaced. */
         DEAD
