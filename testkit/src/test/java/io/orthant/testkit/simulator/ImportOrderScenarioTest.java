@@ -6,13 +6,14 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.replica.ImportLanes;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** The batches of an import, among the other requests of their producer. */
+/** The batches of an import, and saves, among the other requests of their producer. */
 class ImportOrderScenarioTest {
     private static final String SUCCESS = "success";
     private static final UpdateBatch ADD = new UpdateBatch.Builder()
@@ -50,6 +51,21 @@ class ImportOrderScenarioTest {
             assertThat(awaitOutcome(writes.importBatch(ADD, batchIndex, createOptions(1))))
                     .isEqualTo(SUCCESS);
         }
+    }
+
+    @Test
+    void duplicateOfASaveIsStaleAfterALaterRequestToAnotherRangeThanTheFirst() {
+        scenario.splitRange(Scenario.RIGHT_RANGE_ID);
+        TagCoordinator tags = scenario.getEndpoint().findCore().getTagOperations();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(awaitOutcome(tags.saveTag("saved", "ALL", false, createOptions(1))))
+                    .isEqualTo(SUCCESS);
+        }
+        assertThat(awaitOutcome(writes.deleteUsers(IdSet.of(Long.MAX_VALUE), createOptions(2))))
+                .isEqualTo(SUCCESS);
+
+        assertThat(awaitOutcome(tags.saveTag("saved", "ALL", false, createOptions(1))))
+                .isEqualTo(ErrorCode.CONFLICT);
     }
 
     private static WriteOptions createOptions(long sequence) {

@@ -87,7 +87,25 @@ final class TagTransaction {
                         ? CompletableFuture.allOf()
                                 .thenCompose(_ -> staging.get())
                                 .exceptionallyCompose(this::handleStagingFailure)
-                        : CompletableFuture.completedFuture(0L));
+                        : refuseIfSuperseded());
+    }
+
+    /**
+     * Fails with {@code conflict} if any range has a later request of the producer, which the first range need not know of. Every
+     * range compares the sequence, and ignores the step because operation 0 is resolved. Any other failure does not matter, since
+     * the request has committed.
+     */
+    private CompletableFuture<Long> refuseIfSuperseded() {
+        Duration timeout = getRemainingTimeout().timeout().dividedBy(2);
+        return writes.applyTagStep(
+                        new TagStep.Stage(0, operation),
+                        new WriteOptions(options.producerId(), options.sequence(), timeout))
+                .handle((_, failure) -> {
+                    if (failure != null && OrthantException.from(failure).getCode() == ErrorCode.CONFLICT) {
+                        throw options.createStaleSequenceError();
+                    }
+                    return 0L;
+                });
     }
 
     CompletableFuture<Void> stageMembers(UpdateBatch batch) {
