@@ -59,6 +59,24 @@ class StagedCommitScenarioTest {
     }
 
     @Test
+    void idleDropThatARangeHasAbortedFailsInsteadOfReportingAnActiveTag() {
+        NodeCore core = scenario.getEndpoint().findCore();
+        WriteOptions options = new WriteOptions("retention", 1, Scenario.TIMEOUT);
+        TagSet targets = TagSet.ofName("idle");
+        var _ = core.getTagOperations().dropIdleTags(targets, 0, CompletableFuture::new, options);
+        scenario.runForMillis(100);
+        scenario.simulation.awaitResult(core.getWrites()
+                .applyTagStep(new TagStep.Resolve(1, false, 0), WriteOptions.withTimeout(Scenario.TIMEOUT)));
+
+        // This attempt shares the operation of the first one.
+        CompletableFuture<Boolean> repetition = core.getTagOperations()
+                .dropIdleTags(targets, 0, () -> CompletableFuture.completedFuture(true), options);
+        scenario.runForMillis(1000);
+
+        assertThat(repetition).isCompletedExceptionally();
+    }
+
+    @Test
     void saveBesideADropOfItsTargetHasASerialOutcome() {
         delayOppositeRanges();
         awaitResult(CompletableFuture.allOf(startSave("n5", "large", OPTIONS), startDrop("n6", "target")));

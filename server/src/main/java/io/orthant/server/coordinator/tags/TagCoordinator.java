@@ -126,8 +126,9 @@ public final class TagCoordinator {
         TagTransaction transaction = createTransaction(new TagOperation.DropIdle(targets, maxIdleSeconds), options);
         return transaction
                 .stageOperation()
+                // A negative reply counts no tags: a range has not staged the drop, so the commit fails.
                 .thenCompose(
-                        activeCount -> activeCount == 0 ? confirmation.get() : CompletableFuture.completedFuture(false))
+                        activeCount -> activeCount <= 0 ? confirmation.get() : CompletableFuture.completedFuture(false))
                 .thenCompose(
                         commits -> commits ? transaction.commitOperation() : CompletableFuture.completedFuture(false))
                 .whenComplete((_, _) -> transaction.abortOperation());
