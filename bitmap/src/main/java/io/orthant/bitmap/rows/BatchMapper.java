@@ -222,7 +222,7 @@ final class BatchMapper {
         return dictionary.getTiles().findTile(chunk.getChunkIndex());
     }
 
-    private static boolean assignsRows(UpdateBatch.Cursor update) {
+    static boolean assignsRows(UpdateBatch.Cursor update) {
         return update.getKind() == UpdateBatch.Kind.ADD || update.getKind() == UpdateBatch.Kind.ADD_KNOWN_USERS;
     }
 }

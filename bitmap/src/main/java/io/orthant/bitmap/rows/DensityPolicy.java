@@ -15,7 +15,7 @@ final class DensityPolicy {
     static final int MAX_DENSE_TILE_COUNT = TileMap.MAX_TILE_COUNT - 511;
 
     /** With more users, listing a chunk's IDs would take the memory of over 17 bitsets, to speed a count by under 4x. */
-    private static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS / 4;
+    static final int MIN_DENSE_CARDINALITY = TileMap.TILE_ROWS / 4;
 
     /** If one tag has this many new users in a chunk, all tags together probably fill it. */
     private static final int MIN_GUESSED_CARDINALITY = 1024;

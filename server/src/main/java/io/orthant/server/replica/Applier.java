@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.rows.RowDemand;
 import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -66,6 +67,7 @@ final class Applier {
     private long deltaBytes;
     private long fileBytes;
     private long growthBytes;
+    private long minStoredBytes;
     private long chargedBytes;
     private boolean isLent;
     private boolean isClosed;
@@ -105,6 +107,14 @@ final class Applier {
                     (store.getVisibleShare() * (double) SegmentSource.countBytes(SegmentSource.listFiles(store)));
         }
         return fileBytes;
+    }
+
+    long getMinStoredBytes() {
+        if (!isLent && !isClosed) {
+            minStoredBytes =
+                    RowLimit.computeMinStoredBytes(state.getStore().getVersion().getDictionary());
+        }
+        return minStoredBytes;
     }
 
     long getGrowthBytes() {
@@ -186,6 +196,11 @@ final class Applier {
             return;
         }
         List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);
+        if (RowDemand.isNearLimit(view.data().getDictionary())
+                && mustWaitForRenumbering(RangeState.decodeCommand(entries.getFirst()))) {
+            scheduleMemoryRetry();
+            return;
+        }
         long entryBytes = log.getBytesBetween(view.appliedIndex(), view.appliedIndex() + entries.size());
         if (isLarge) {
             applyOnWorker(entries, budget.estimateGrowth(entryBytes));
@@ -235,6 +250,15 @@ final class Applier {
         if (!environment.nativeHeap().isExhausted() || !state.getStore().hasUnevictableTags()) {
             return false;
         }
+        scheduleMemoryRetry();
+        return true;
+    }
+
+    private boolean mustWaitForRenumbering(@Nullable Command command) {
+        return RowLimit.needsRenumberingBefore(state.getStore().getVersion().getDictionary(), command);
+    }
+
+    private void scheduleMemoryRetry() {
         if (!isMemoryRetryScheduled) {
             isMemoryRetryScheduled = true;
             environment.loop().schedule(MEMORY_RETRY_NANOS, () -> {
@@ -242,7 +266,6 @@ final class Applier {
                 retry.run();
             });
         }
-        return true;
     }
 
     /** {@code results} is empty if a count held the version. */
@@ -330,6 +353,7 @@ final class Applier {
         for (int offset = 0; offset < entries.size(); offset++) {
             results.add(state.apply(entries.get(offset), commands.get(offset)));
             if (state.getStore().getUnsavedBytes() >= maxDeltaBytes
+                    || (offset + 1 < entries.size() && mustWaitForRenumbering(commands.get(offset + 1)))
                     || results.getLast() instanceof RangeState.Result.SplitOff) {
                 break;
             }

@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.rows.RowDemand;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
@@ -57,6 +58,7 @@ final class Proposer {
     /** The entries through this index are not in {@link #unapplied}. */
     private final long inheritedIndex;
 
+    private final RowLimit rowLimit;
     private long clockNanos;
     private long lastSaveIndex;
 
@@ -66,6 +68,7 @@ final class Proposer {
         this.term = term;
         leader = term.leader();
         inheritedIndex = term.raft().getLog().getLastIndex();
+        rowLimit = new RowLimit(inheritedIndex);
         clockNanos = loop.getNanoTime();
     }
 
@@ -101,10 +104,11 @@ final class Proposer {
             Write write, @Nullable Write fence, int maxProducerCount, long freeTagBytes, WriteCallback callback) {
         TagBudget tags = memory.getTagBudget();
         long tagBytes = tags.estimateNewBytes(write.operation(), freeTagBytes);
+        RowDemand rows = rowLimit.findAdmissibleDemand(write, term.applier().getView());
         if (tagBytes > freeTagBytes) {
             tags.recordRefusal();
             callback.onOutcome(Outcome.TAG_LIMIT, 0);
-        } else if (tagBytes > 0 && tags.getReservedBytes() + tagBytes > freeTagBytes) {
+        } else if (rows == null || (tagBytes > 0 && tags.getReservedBytes() + tagBytes > freeTagBytes)) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
             tags.reserveBytes(tagBytes);
@@ -112,6 +116,7 @@ final class Proposer {
                     ? proposeImportBatch(write, fence, maxProducerCount, callback)
                     : propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
             proposal.reservedTagBytes = tagBytes;
+            rowLimit.recordProposal(proposal.index, rows);
             if (isSave(write.operation())) {
                 lastSaveIndex = proposal.index;
             }

@@ -428,7 +428,8 @@ final class Replica implements LocalReplica {
     /** Dense IDs take less than the estimated growth, in files as in their entries. */
     private long estimateStoredBytes() {
         long entryBytes = raft.getLog().getBytesBetween(persistence.getImageIndex(), getAppliedIndex());
-        return applier.getFileBytes() + Math.min(applier.getGrowthBytes(), entryBytes);
+        return Math.max(
+                applier.getFileBytes() + Math.min(applier.getGrowthBytes(), entryBytes), applier.getMinStoredBytes());
     }
 
     private boolean hasAppliedOwnTerm() {

@@ -62,8 +62,12 @@ abstract class ReplicaHostFixture {
         return result;
     }
 
+    long getHeapBytes() {
+        return HEAP_BYTES;
+    }
+
     void startNode(String nodeId) {
-        SimulatedProcess process = machines.get(nodeId).startProcess(HEAP_BYTES, new SimpleMeterRegistry());
+        SimulatedProcess process = machines.get(nodeId).startProcess(getHeapBytes(), new SimpleMeterRegistry());
         ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), acceptsDataLoss);
         host.setClusterNodeIds(() -> clusterNodeIds);
         hosts.put(nodeId, host);
