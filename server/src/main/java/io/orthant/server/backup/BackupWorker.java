@@ -17,6 +17,7 @@ import io.orthant.server.backup.BackupMessages.WriteTask;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.WriteResult;
 import io.orthant.server.ingest.DenseRegions;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
@@ -238,13 +239,16 @@ final class BackupWorker {
         return task.file();
     }
 
-    private boolean tryWriteBatch(UpdateBatch batch, long epoch) {
+    private boolean tryWriteBatch(UpdateBatch batch, long epoch) throws IOException {
         try {
             writes.applyRestoreStep(epoch, new RestoreStep.Load(batch.getBytes()), WRITE_TIMEOUT)
                     .join();
             return true;
         } catch (CompletionException e) {
             OrthantException failure = OrthantException.from(e);
+            if (failure.getDetail().startsWith(WriteResult.LOW_DISK_CLAUSE)) {
+                throw new IOException(WriteResult.LOW_DISK_CLAUSE, failure);
+            }
             if (failure.getCode() == ErrorCode.OVERLOADED) {
                 LockSupport.parkNanos(POLL_PERIOD_NANOS);
                 return false;

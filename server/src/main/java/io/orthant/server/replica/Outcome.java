@@ -10,7 +10,7 @@ public enum Outcome {
     WRONG_RANGE,
     /** Not applied: the producer has already sent a higher sequence. */
     STALE_SEQUENCE,
-    /** Not applied: a memory or disk limit is reached, or another split or move is in progress. A retry may succeed. */
+    /** Not applied: a memory limit is reached, or another split or move is in progress. A retry may succeed. */
     BUSY,
     /** The replica lost its leadership after appending the entry, which may or may not commit. */
     UNKNOWN,
@@ -19,5 +19,7 @@ public enum Outcome {
     /** Not applied: a restore has closed the range. */
     FENCED,
     /** Not applied: the write creates tags, and a replica's node has no heap for their names. */
-    TAG_LIMIT
+    TAG_LIMIT,
+    /** Not applied: it is a bulk write, and a replica's disk is nearly full. A retry may succeed. */
+    LOW_DISK
 }

@@ -91,9 +91,11 @@ final class Proposer {
             callback.onOutcome(Outcome.PRODUCER_LIMIT, 0);
         } else if (fence != null && hasLaterWrite(fence)) {
             callback.onOutcome(Outcome.STALE_SEQUENCE, 0);
+        } else if (limits.isDiskLow() && needsDiskSpace(write.operation())) {
+            callback.onOutcome(Outcome.LOW_DISK, 0);
         } else if (leader.isTransferring()
                 || (fence != null && term.getAppliedIndex() < inheritedIndex)
-                || !tryReserveMemory(write.operation(), limits.isDiskLow())) {
+                || !tryReserveMemory(write.operation())) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
             proposeIfTagsFit(write, fence, maxProducerCount, limits.freeTagBytes(), callback);
@@ -240,7 +242,13 @@ final class Proposer {
         return memory.getLimitExchange().combineReports(term.raft().getLog().getLatestConfiguration(), leader);
     }
 
-    private boolean tryReserveMemory(Operation operation, boolean isDiskLow) {
+    /** Drops of any size go on, since they free space. */
+    private static boolean needsDiskSpace(Operation operation) {
+        byte[] batch = operation.findBatch();
+        return isSave(operation) || (batch != null && batch.length > Applier.SMALL_ENTRY_BYTES);
+    }
+
+    private boolean tryReserveMemory(Operation operation) {
         int byteCount = operation.estimateEncodedBytes();
         // The other steps are small, and an overload must not keep an admitted operation from ending.
         if (byteCount == 0) {
@@ -256,8 +264,7 @@ final class Proposer {
                 || (operation instanceof Operation.ChangeTags(TagStep.Begin begin) && !admitsOpenOperation(begin))) {
             return false;
         }
-        boolean isBulk = isLarge || isSave;
-        return !(isBulk && isDiskLow) && memory.tryReserve(byteCount, isBulk);
+        return memory.tryReserve(byteCount, isLarge || isSave);
     }
 
     /** An operation that equals an open one joins that one or is blocked by it. */

@@ -17,7 +17,7 @@ class FollowerBudgetTest extends AdmissionFixture {
         getDisk("n3").setFreeBytes(LOW_DISK_BYTES);
         simulation.runFor(Duration.ofSeconds(2));
 
-        assertThat(proposeOnce(createLargeUpdate(0, 200_000))).isEqualTo(Outcome.BUSY);
+        assertThat(proposeOnce(createLargeUpdate(0, 200_000))).isEqualTo(Outcome.LOW_DISK);
         assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
 
         getDisk("n2").clearFaults();

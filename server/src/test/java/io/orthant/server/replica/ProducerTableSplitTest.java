@@ -62,6 +62,12 @@ class ProducerTableSplitTest extends ReplicaHostFixture {
             split(chunkIndex);
             simulation.runFor(Duration.ofMillis(500));
         }
+        // Each image is larger than a log file, so each now starts its own.
+        for (Replica replica : hosts.get("n1").getReplicas()) {
+            ReplicaPersistence persistence = replica.getPersistence();
+            persistence.writeImage(persistence.getImage(), persistence.getFiles());
+            simulation.runFor(Duration.ofMillis(10));
+        }
         simulation.runFor(Duration.ofSeconds(5));
         long fileNumber = hosts.get("n1").getStore().getLogFileNumber();
 

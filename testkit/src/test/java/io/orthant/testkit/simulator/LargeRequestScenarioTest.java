@@ -2,12 +2,24 @@ package io.orthant.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.tags.TagCoordinator;
+import io.orthant.server.coordinator.tags.TagReplacement;
+import io.orthant.server.coordinator.write.WriteMessages.WriteFrame;
 import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.node.NodeCore;
+import io.orthant.server.replica.Operation;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The nodes have heaps of 16 MiB. */
@@ -30,5 +42,56 @@ class LargeRequestScenarioTest {
 
         String outcome = scenario.simulation.awaitResult(update.handle((_, error) -> String.valueOf(error)));
         assertThat(outcome).contains("the limit for this heap is 2097152");
+    }
+
+    @Test
+    void waitingOperationSendsItsNamesOnlyWhenTheLockMayBeFree() {
+        List<String> names =
+                IntStream.range(0, 4000).mapToObj(index -> "expired:" + index).toList();
+        TagCoordinator tags = scenario.getEndpoint().findCore().getTagOperations();
+        TagReplacement holder =
+                scenario.simulation.awaitResult(tags.beginReplacement(TagSet.ofName(names.getFirst()), OPTIONS));
+
+        CompletableFuture<Integer> drop = tags.dropTags(new TagSet(names, List.of()), OPTIONS);
+        scenario.runForMillis(3000);
+
+        assertThat(drop).isNotDone();
+        assertThat(scenario.listMessagesTo("n1", WriteFrame.class).stream()
+                        .flatMap(frame -> frame.proposals().stream())
+                        .filter(proposal ->
+                                proposal.write().operation() instanceof Operation.ChangeTags(TagStep.Begin begin)
+                                        && begin.operation() instanceof TagOperation.Drop)
+                        .count())
+                .isEqualTo(1);
+        holder.abort();
+        int droppedCount = scenario.simulation.awaitResult(drop);
+        assertThat(droppedCount).isZero();
+    }
+
+    @Test
+    void bulkUpdateNamesTheDiskThatRefusesItWhileALargeDropSucceeds() {
+        scenario.getNode("n3").getMachine().getDisk().setFreeBytes(15 << 20);
+        scenario.runForMillis(2000);
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(
+                        UpdateBatch.Kind.ADD,
+                        "large",
+                        IdSet.of(new SplittableRandom(1)
+                                .longs(20_000, 0, Long.MAX_VALUE)
+                                .toArray()))
+                .build();
+        NodeCore core = scenario.getEndpoint().findCore();
+
+        Throwable error = scenario.simulation.awaitResult(core.getWrites()
+                .update(batch, WriteOptions.withTimeout(Duration.ofSeconds(2)))
+                .handle((_, failure) -> failure));
+
+        assertThat(OrthantException.from(error).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(OrthantException.from(error).getDetail()).startsWith("a replica's disk is nearly full");
+        List<String> names =
+                IntStream.range(0, 4000).mapToObj("%040d"::formatted).toList();
+        int droppedCount = scenario.simulation.awaitResult(
+                core.getTagOperations().dropTags(new TagSet(names, List.of()), OPTIONS));
+        assertThat(droppedCount).isZero();
     }
 }

@@ -15,11 +15,10 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -68,10 +67,10 @@ public final class TagCoordinator {
     }
 
     private CompletableFuture<Void> requireAbsentTag(String tag, TagTransaction transaction) {
-        Set<String> existingTags = new HashSet<>();
-        return collectExistingTags(TagSet.ofName(tag), transaction, existingTags)
+        AtomicInteger existingCount = new AtomicInteger();
+        return collectExistingTags(TagSet.ofName(tag), transaction, existingCount)
                 .thenRun(() -> {
-                    if (!existingTags.isEmpty()) {
+                    if (existingCount.get() > 0) {
                         throw new OrthantException(
                                 ErrorCode.CONFLICT,
                                 "tag " + TagNames.describe(tag) + " exists, and if_absent is true; no tag was changed");
@@ -104,11 +103,11 @@ public final class TagCoordinator {
     /** Returns the number of dropped tags, which is 0 if an earlier attempt of the request has committed. */
     public CompletableFuture<Integer> dropTags(TagSet targets, WriteOptions options) {
         TagTransaction transaction = createTransaction(new TagOperation.Drop(targets), options);
-        Set<String> existingTags = new HashSet<>();
+        AtomicInteger existingCount = new AtomicInteger();
         return transaction
-                .stageOperationBeside(() -> collectExistingTags(targets, transaction, existingTags))
+                .stageOperationBeside(() -> collectExistingTags(targets, transaction, existingCount))
                 .thenCompose(_ -> transaction.commitOperation())
-                .thenApply(_ -> existingTags.size());
+                .thenApply(_ -> existingCount.get());
     }
 
     /**
@@ -140,37 +139,44 @@ public final class TagCoordinator {
         return transaction.stageOperation().thenApply(_ -> new TagReplacement(transaction, targets));
     }
 
-    /** Runs under the locks. A tag may exist in some ranges only, so the replies of the ranges cannot be summed instead. */
+    /**
+     * Adds the number of existing targets to {@code result}, under the locks. A tag may exist in some ranges only, so the replies
+     * of the ranges cannot be summed instead. The tags of a prefix may not fit one node's heap, so no name is kept.
+     */
     private CompletableFuture<Void> collectExistingTags(
-            TagSet targets, TagTransaction transaction, Set<String> result) {
+            TagSet targets, TagTransaction transaction, AtomicInteger result) {
         CompletableFuture<Void> reads = CompletableFuture.allOf();
-        if (!targets.names().isEmpty()) {
+        TagSet prefixes = new TagSet(List.of(), targets.prefixes());
+        List<String> names = targets.names().stream()
+                .filter(name -> !prefixes.contains(name))
+                .toList();
+        if (!names.isEmpty()) {
             reads = queries.computeBreakdown(
                             "NOT ALL",
-                            new TagSelection(null, targets.names(), null),
+                            new TagSelection(null, names, null),
                             createReadOptions(true, transaction.getRemainingTimeout()))
-                    .thenAccept(response -> {
-                        result.addAll(targets.names());
-                        Objects.requireNonNullElse(response.unknownTags(), List.<String>of())
-                                .forEach(result::remove);
-                    });
+                    .thenAccept(response -> result.addAndGet(names.size()
+                            - Objects.requireNonNullElse(response.unknownTags(), List.of())
+                                    .size()));
         }
         for (String prefix : targets.prefixes()) {
-            reads = reads.thenCompose(_ -> collectPages(prefix, prefix, transaction, result));
+            if (targets.prefixes().stream().noneMatch(other -> !other.equals(prefix) && prefix.startsWith(other))) {
+                reads = reads.thenCompose(_ -> collectPages(prefix, prefix, transaction, result));
+            }
         }
         return reads;
     }
 
     /** A listing would count the members of each tag, and load the evicted ones. */
     private CompletableFuture<Void> collectPages(
-            String prefix, String fromTag, TagTransaction transaction, Set<String> result) {
+            String prefix, String fromTag, TagTransaction transaction, AtomicInteger result) {
         return queries.readIdleTimes(
                         prefix,
                         fromTag,
                         createReadOptions(true, transaction.getRemainingTimeout())
                                 .timeoutMillis())
                 .thenCompose(page -> {
-                    result.addAll(page.secondsByTag().keySet());
+                    result.addAndGet(page.secondsByTag().size());
                     return page.nextTag() == null
                             ? CompletableFuture.allOf()
                             : collectPages(prefix, page.nextTag(), transaction, result);

@@ -46,6 +46,12 @@ final class TagFinisher {
                 });
     }
 
+    /** No operation has a negative renewal count, so this step changes nothing. */
+    CompletableFuture<Boolean> isUndecided(long operationId, WriteOptions options) {
+        return writes.applyTagStep(new TagStep.Expire(operationId, -1), options)
+                .thenApply(reply -> Decision.decode(reply).status() == Decision.Status.UNDECIDED);
+    }
+
     CompletableFuture<Void> finishIfDecided(long operationId, WriteOptions options) {
         return finishIfExpired(operationId, -1, options);
     }

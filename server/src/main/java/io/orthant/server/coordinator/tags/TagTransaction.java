@@ -28,6 +28,7 @@ final class TagTransaction {
     private final WriteCoordinator writes;
     private final TagFinisher finisher;
     private final TagOperation operation;
+    private final boolean isLarge;
     private final WriteOptions options;
 
     /** Set by the first of commit and abort. */
@@ -46,6 +47,7 @@ final class TagTransaction {
         this.writes = writes;
         this.finisher = new TagFinisher(writes);
         this.operation = operation;
+        isLarge = operation.isLarge();
         this.options = options;
         restartTimeout();
     }
@@ -179,11 +181,21 @@ final class TagTransaction {
         }
         CompletableFuture<Void> pause = new CompletableFuture<>();
         loop.schedule(environment.random().nextLong(pollNanos / 2, pollNanos), () -> pause.complete(null));
+        // Each Begin is logged, so a large one is repeated only once the locks may be free.
+        return pause.thenCompose(_ -> isLarge
+                        ? finisher.isUndecided(admission.operationId(), getRemainingTimeout())
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(isUndecided -> isUndecided
+                        ? awaitLocks(begin, Math.min(2 * pollNanos, MAX_POLL_NANOS))
+                        : repeatBegin(begin, pollNanos));
+    }
+
+    private CompletableFuture<Void> repeatBegin(TagStep.Begin begin, long pollNanos) {
         // The holder's coordinator may be gone. If a range keeps the holder from finishing, this reports that range.
-        return pause.thenCompose(_ -> pollNanos < MAX_POLL_NANOS
-                        ? CompletableFuture.allOf()
-                        : finisher.finishIfDecided(admission.operationId(), getRemainingTimeout()))
-                .thenCompose(_ -> acquireLocks(begin, Math.min(2 * pollNanos, MAX_POLL_NANOS)));
+        CompletableFuture<Void> finished = pollNanos < MAX_POLL_NANOS
+                ? CompletableFuture.allOf()
+                : finisher.finishIfDecided(admission.operationId(), getRemainingTimeout());
+        return finished.thenCompose(_ -> acquireLocks(begin, Math.min(2 * pollNanos, MAX_POLL_NANOS)));
     }
 
     private void scheduleRenewal() {

@@ -305,6 +305,8 @@ final class WriteDispatcher {
             failPart(part, Cause.TAG_LIMIT);
         } else if (isCurrent && outcome == Outcome.FENCED) {
             failPart(part, Cause.FENCED);
+        } else if (isCurrent && outcome == Outcome.LOW_DISK) {
+            retryPart(part, Cause.LOW_DISK);
         } else if (isCurrent && outcome == Outcome.BUSY) {
             retryPart(part, Cause.BUSY);
         } else if (isCurrent) {
@@ -324,7 +326,7 @@ final class WriteDispatcher {
             part.hasUnknownOutcome |=
                     result.hasAcknowledgedPart() || result.failures().stream().anyMatch(Failure::mayApply);
         } else if (result.isOverloaded()) {
-            retryPart(part, Cause.BUSY);
+            retryPart(part, result.failures().getFirst().cause());
         } else {
             takeOverFailures(part, result);
         }

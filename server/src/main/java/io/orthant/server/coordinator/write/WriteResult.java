@@ -19,6 +19,10 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
     /** Ends the detail of an error with {@code failed_ranges}. */
     public static final String PARTLY_DURABLE_CLAUSE = "; the request is durable outside failed_ranges";
 
+    /** Starts the detail of an error that lasts until an operator frees disk space. */
+    public static final String LOW_DISK_CLAUSE =
+            "a replica's disk is nearly full, so bulk writes are refused; its node has logged how much free space it needs";
+
     /** Why a part was not acknowledged. */
     public enum Cause {
         /** The range has no leader. */
@@ -30,7 +34,8 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         PRODUCER_LIMIT,
         /** A restore has closed the range. */
         FENCED,
-        TAG_LIMIT
+        TAG_LIMIT,
+        LOW_DISK
     }
 
     /** @param mayApply false only if every attempt was certainly not sent or was refused */
@@ -48,7 +53,9 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
     boolean isOverloaded() {
         return !hasAcknowledgedPart
                 && !failures.isEmpty()
-                && failures.stream().allMatch(failure -> failure.cause() == Cause.BUSY && !failure.mayApply());
+                && failures.stream()
+                        .allMatch(failure -> (failure.cause() == Cause.BUSY || failure.cause() == Cause.LOW_DISK)
+                                && !failure.mayApply());
     }
 
     /** Returns the API error of a result that has failures. */
@@ -59,7 +66,9 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         }
         if (isOverloaded()) {
             return new OrthantException(
-                    ErrorCode.OVERLOADED, "the replicas are at their write limit; nothing was applied");
+                    ErrorCode.OVERLOADED,
+                    (hasCause(Cause.LOW_DISK) ? LOW_DISK_CLAUSE : "the replicas are at their write limit")
+                            + "; nothing was applied");
         }
         List<FailedRange> failedRanges = failures.stream()
                 .map(failure -> new FailedRange(
@@ -88,6 +97,10 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
         if (hasCause(Cause.FENCED)) {
             // Not a conflict, which tells a producer that its request is already applied.
             return new OrthantException(ErrorCode.RANGE_UNAVAILABLE, RestoreFence.CLOSED_DETAIL, failedRanges);
+        }
+        if (hasCause(Cause.LOW_DISK) && !hasCause(Cause.UNAVAILABLE)) {
+            return new OrthantException(
+                    ErrorCode.TIMEOUT, LOW_DISK_CLAUSE + ". No acknowledgement for IDs " + location, failedRanges);
         }
         return hasCause(Cause.UNAVAILABLE)
                 ? new OrthantException(
