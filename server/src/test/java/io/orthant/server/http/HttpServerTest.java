@@ -72,6 +72,7 @@ class HttpServerTest {
     private final FakeStream stream = new FakeStream();
     private volatile long clusterId = 0xabc;
     private AccessControl accessControl;
+    private AuditLog auditLog;
     private Dispatcher dispatcher;
     private HttpServer server;
 
@@ -102,8 +103,8 @@ class HttpServerTest {
         MeterRegistry metrics = new SimpleMeterRegistry();
         TokenRegistry tokens = new TokenRegistry(null, null, null, null, null);
         accessControl = new AccessControl(tokens, false, address);
-        RequestRecorder recorder =
-                new RequestRecorder(new AuditLog(directory.resolve("audit.log")), metrics, Duration.ofMinutes(1));
+        auditLog = new AuditLog(directory.resolve("audit.log"));
+        RequestRecorder recorder = new RequestRecorder(auditLog, metrics, Duration.ofMinutes(1));
         dispatcher = new Dispatcher(endpoints, accessControl, () -> clusterId, recorder, budget, _ -> Runnable::run);
         server = HttpServer.listen(address, null, dispatcher, metrics);
     }
@@ -363,6 +364,17 @@ class HttpServerTest {
         Files.createDirectory(directory.resolve("audit.log"));
         assertThat(exchange(formatPost("/download", CLOSE, ""))).contains("HTTP/1.1 429", "audit log");
         assertThat(stream.readBlockCount).hasValue(0);
+    }
+
+    @Test
+    void refusesAuditedRequestWhileTheLogIsStalled() throws IOException {
+        AuditLog stalledLog = auditLog;
+        synchronized (stalledLog) {
+            try (Socket socket = sendText(formatPost("/download", CLOSE, "{\"timeout_ms\":1000}"))) {
+                socket.setSoTimeout(20_000);
+                assertThat(readAll(socket)).startsWith("HTTP/1.1 429").contains("audit log");
+            }
+        }
     }
 
     private EmbeddedChannel openChannel(MemoryBudget headerBudget, String text) {

@@ -217,7 +217,7 @@ public final class Dispatcher {
     /** Runs {@code action} on the connection's thread once the audit log has the outcome, if it needs it. */
     void runAfterAudit(Request request, @Nullable ErrorCode errorCode, Runnable action) {
         if (recorder.needsOutcomeAudit(request, errorCode)) {
-            CompletableFuture.runAsync(() -> recorder.auditOutcome(request, errorCode), blockingExecutor)
+            recorder.auditOutcome(request, errorCode)
                     .whenCompleteAsync((_, _) -> action.run(), request.getConnectionExecutor());
         } else {
             request.getConnectionExecutor().execute(action);

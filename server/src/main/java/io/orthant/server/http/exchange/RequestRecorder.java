@@ -14,8 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.commons.lang3.StringUtils;
@@ -42,6 +48,11 @@ public final class RequestRecorder {
     /** A forbidden request has read and changed nothing, so padding hides nothing in its parameters. */
     private static final int MAX_REFUSED_PARAMETER_CHARS = 1024;
 
+    /** An append takes microseconds unless the disk is stalled. Between these bounds it may take a quarter of timeout_ms. */
+    private static final long MIN_AUDIT_TIMEOUT_MILLIS = 500;
+
+    private static final long MAX_AUDIT_TIMEOUT_MILLIS = 2000;
+
     /** Few buckets keep the scrape of 1,000 nodes small; the latency targets are among the bounds. */
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(2, 5, 10, 25, 50, 100, 250, 1000, 5000, 30_000)
             .mapToObj(Duration::ofMillis)
@@ -59,6 +70,16 @@ public final class RequestRecorder {
     private final long slowQueryNanos;
     private final Map<SeriesKey, Timer> timers = new ConcurrentHashMap<>();
     private final Map<StageKey, Timer> stageTimers = new ConcurrentHashMap<>();
+
+    /** A stalled disk blocks only this thread. No request starts meanwhile, which bounds the queue. */
+    private final ThreadPoolExecutor auditThread = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("audit").daemon().factory());
+
     private final RefusalLimiter refusals = new RefusalLimiter();
     private final AtomicLong nextSlowQueryLogNanos = new AtomicLong(System.nanoTime());
 
@@ -68,14 +89,34 @@ public final class RequestRecorder {
         this.slowQueryNanos = slowQueryThreshold.toNanos();
     }
 
-    /** Blocks, and throws if the log cannot be written, so that no audited action goes unrecorded. */
+    /** Blocks, and throws if the log cannot be written in time, so that no audited action goes unrecorded or starts late. */
     void auditStart(Request request) {
+        long timeoutMillis = Math.clamp(
+                request.getTimeout(Duration.ofMinutes(1)).toMillis() / 4,
+                MIN_AUDIT_TIMEOUT_MILLIS,
+                MAX_AUDIT_TIMEOUT_MILLIS);
+        AuditLog.Event event = createEvent(request, request.getParameters().summarize(), "started");
+        Future<?> append = auditThread.submit(() -> {
+            auditLog.appendEvent(event);
+            return null;
+        });
         try {
-            appendEvent(request, request.getParameters().summarize(), "started");
-        } catch (IOException e) {
-            // Nothing was applied, and with this code clients try another node.
-            throw new OrthantException(ErrorCode.OVERLOADED, "this node cannot write its audit log: " + e, e);
+            append.get(timeoutMillis, TimeUnit.MILLISECONDS);
+            request.setAuditId(event.requestId());
+        } catch (ExecutionException e) {
+            throw createAuditError(String.valueOf(e.getCause()));
+        } catch (TimeoutException | InterruptedException e) {
+            if (!auditThread.remove((Runnable) append)) {
+                // The event may still be written, and then needs its outcome.
+                request.setAuditId(event.requestId());
+            }
+            throw createAuditError("the disk did not take the event within " + timeoutMillis + " ms");
         }
+    }
+
+    /** Nothing was applied, and with this code clients try another node. */
+    private static OrthantException createAuditError(String cause) {
+        return new OrthantException(ErrorCode.OVERLOADED, "this node cannot write its audit log: " + cause);
     }
 
     /** Returns whether the request has a start event, or was refused to a known principal. */
@@ -90,17 +131,23 @@ public final class RequestRecorder {
                 || refusals.tryAcquire(getPrincipalName(request), System.nanoTime());
     }
 
-    /** Blocks. A failure is only logged, since the action has already happened. */
-    void auditOutcome(Request request, @Nullable ErrorCode errorCode) {
-        try {
-            Map<String, Object> parameters = request.getParameters().summarize();
-            appendEvent(
-                    request,
-                    request.getAuditId() == null ? abbreviateParameters(parameters) : parameters,
-                    formatOutcome(errorCode));
-        } catch (IOException e) {
-            LOGGER.error("Cannot write the audit log", e);
-        }
+    /** Completes once the event is written, or is late. A failure is only logged, since the action has already happened. */
+    CompletableFuture<@Nullable Void> auditOutcome(Request request, @Nullable ErrorCode errorCode) {
+        CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+        auditThread.execute(() -> {
+            try {
+                Map<String, Object> parameters = request.getParameters().summarize();
+                auditLog.appendEvent(createEvent(
+                        request,
+                        request.getAuditId() == null ? abbreviateParameters(parameters) : parameters,
+                        formatOutcome(errorCode)));
+            } catch (IOException e) {
+                LOGGER.error("Cannot write the audit log", e);
+            } finally {
+                result.complete(null);
+            }
+        });
+        return result.completeOnTimeout(null, MIN_AUDIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private static Map<String, Object> abbreviateParameters(Map<String, Object> parameters) {
@@ -110,17 +157,16 @@ public final class RequestRecorder {
                 : Map.of("abbreviated", StringUtils.abbreviate(text, MAX_REFUSED_PARAMETER_CHARS));
     }
 
-    private void appendEvent(Request request, Map<String, Object> parameters, String outcome) throws IOException {
+    private static AuditLog.Event createEvent(Request request, Map<String, Object> parameters, String outcome) {
         String auditId = Objects.requireNonNullElseGet(
                 request.getAuditId(), () -> UUID.randomUUID().toString());
-        auditLog.appendEvent(new AuditLog.Event(
+        return new AuditLog.Event(
                 auditId,
                 getPrincipalName(request),
                 request.getClientAddress(),
                 getEndpointName(request),
                 parameters,
-                outcome));
-        request.setAuditId(auditId);
+                outcome);
     }
 
     void recordCompletion(Request request, @Nullable ErrorCode errorCode) {
