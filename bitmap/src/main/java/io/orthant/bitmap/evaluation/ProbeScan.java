@@ -75,7 +75,7 @@ final class ProbeScan implements Scan {
             count = filterCandidates(unions[index], fromTile, rows, count);
         }
         if (count > 1 && unions[0].operands.length > 1) {
-            count = RowLists.removeDuplicates(rows, count, workspace.scratch);
+            count = RowLists.removeDuplicates(rows, count, workspace.scratch::allocate);
         }
         if (target != 0) {
             Bitsets.clear(target, nextTile - fromTile);

@@ -4,7 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
-import io.orthant.bitmap.kernel.Scratch;
+import io.orthant.bitmap.memory.Scratch;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.Iterator;

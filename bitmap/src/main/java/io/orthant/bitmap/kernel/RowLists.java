@@ -4,6 +4,7 @@ import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
 
+import java.util.function.LongUnaryOperator;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -11,7 +12,7 @@ import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Operations on unsorted lists of 32-bit rows in {@link Scratch} memory, given by address and count. The sign bit
+ * Operations on unsorted lists of 32-bit rows in scratch memory, given by address and count. The sign bit
  * <em>marks</em> a row. Marking neither branches on a match nor moves rows, so the cache misses of many rows overlap.
  */
 public final class RowLists {
@@ -129,11 +130,11 @@ public final class RowLists {
         return keptCount;
     }
 
-    /** Keeps one copy of each row, and returns the new count. Allocates a hash table in {@code scratch}. */
-    public static int removeDuplicates(long rows, int count, Scratch scratch) {
+    /** Keeps one copy of each row, and returns the new count. {@code allocator} returns the address of that many bytes, for a hash table. */
+    public static int removeDuplicates(long rows, int count, LongUnaryOperator allocator) {
         int shift = Integer.numberOfLeadingZeros(4 * count);
         int slotMask = -1 >>> shift;
-        long table = scratch.allocate((slotMask + 1L) * Integer.BYTES);
+        long table = allocator.applyAsLong((slotMask + 1L) * Integer.BYTES);
         for (int slot = 0; slot <= slotMask; slot++) {
             Memory.putInt(table, slot, MARK);
         }

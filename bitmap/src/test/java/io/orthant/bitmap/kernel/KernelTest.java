@@ -2,6 +2,7 @@ package io.orthant.bitmap.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.memory.Scratch;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

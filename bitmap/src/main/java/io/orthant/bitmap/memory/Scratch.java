@@ -1,7 +1,6 @@
-package io.orthant.bitmap.kernel;
+package io.orthant.bitmap.memory;
 
-import io.orthant.bitmap.memory.MemoryAccount;
-import io.orthant.bitmap.memory.NativeSegment;
+import io.orthant.bitmap.kernel.Bitsets;
 import java.util.ArrayList;
 import java.util.List;
 
