@@ -375,6 +375,35 @@ paths:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/cursor:
+    post:
+      operationId: proposeCursor
+      tags: [Writes]
+      summary: Read a producer's cursor, and replace it if `sequence` follows that of the stored one
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{ $ref: "#/components/schemas/WriteFields" }]
+              required: [producer_id, sequence]
+              properties:
+                value: { type: string, maxLength: 512, description: Required unless `sequence` is 0. An empty value deletes the cursor. }
+      responses:
+        "200":
+          description: The stored cursor. Without one, `sequence` is 0 and `value` is empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sequence, value]
+                properties:
+                  sequence: { $ref: "#/components/schemas/Size" }
+                  value: { type: string }
+                  tag_prefix: { type: string, description: That of the token; each prefix has its own cursors. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/ranges:
     get:
       operationId: listRanges

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -203,9 +204,11 @@ final class RangeState {
             case Operation.Restore _, Operation.ChangeTags _ ->
                 throw new IllegalArgumentException(operation + " is a step, not a whole operation");
             case Operation.PutMetadata put -> {
-                Map<String, String> changed = new TreeMap<>(metadata);
+                SortedMap<String, String> changed = new TreeMap<>();
+                // This copy takes linear time for a sorted source.
+                changed.putAll(metadata);
                 changed.compute(put.key(), (_, _) -> put.value());
-                metadata = Collections.unmodifiableMap(changed);
+                metadata = Collections.unmodifiableSortedMap(changed);
             }
         }
     }
@@ -287,7 +290,9 @@ final class RangeState {
                 imageDescriptor,
                 producers.getClockMillis(),
                 producers.getProducers(),
-                new ImageMetadata(metadata, createTagImage(imageDescriptor)),
+                new ImageMetadata(
+                        imageDescriptor.interval().contains(0) ? metadata : Cursors.omitCursors(metadata),
+                        createTagImage(imageDescriptor)),
                 List.of());
     }
 

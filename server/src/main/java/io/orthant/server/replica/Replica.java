@@ -487,7 +487,8 @@ final class Replica implements LocalReplica {
         boolean isChanged = announcedLeaderId != raft.getLeaderId()
                 || announcedView.descriptor().getGeneration()
                         != view.descriptor().getGeneration()
-                || !announcedView.metadata().equals(view.metadata());
+                || (view.descriptor().getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID
+                        && !announcedView.metadata().equals(view.metadata()));
         announcedView = view;
         announcedLeaderId = raft.getLeaderId();
         if (isChanged) {

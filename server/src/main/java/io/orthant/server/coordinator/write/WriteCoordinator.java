@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.replica.Cursors.Cursor;
 import io.orthant.server.replica.ImportLanes;
 import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Operation;
@@ -42,6 +43,8 @@ public final class WriteCoordinator {
     private final ProducerPool producers;
     private final WriteDispatcher dispatcher;
     private final WriteService service;
+    private final CursorClient cursorClient;
+    private final CursorService cursorService;
     private final Counter pairCounter;
 
     public WriteCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
@@ -63,6 +66,8 @@ public final class WriteCoordinator {
         // With one budget, nodes that are full of their own requests would refuse to relay each other's.
         WriteBudget relayBudget = new WriteBudget(environment.heapBytes() / 2);
         service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
+        cursorClient = new CursorClient(environment, transport, view);
+        cursorService = new CursorService(transport, replicas);
         pairCounter = Counter.builder("orthant.write.pairs")
                 .description("Pairs in acknowledged requests that entered at this node")
                 .register(environment.metrics());
@@ -75,6 +80,13 @@ public final class WriteCoordinator {
     public void start() {
         dispatcher.start();
         service.start();
+        cursorClient.start();
+        cursorService.start();
+    }
+
+    /** Stores {@code proposal} if its sequence follows that of the producer's cursor, and returns the cursor that is then stored. */
+    public CompletableFuture<Cursor> proposeCursor(String producerId, Cursor proposal, Duration timeout) {
+        return cursorClient.proposeCursor(producerId, proposal, timeout);
     }
 
     /** Applies the updates of {@code batch} in order, atomically within each range. */

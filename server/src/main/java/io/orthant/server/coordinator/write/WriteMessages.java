@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.Cursors.Cursor;
 import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.Write;
@@ -10,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages of the write path. */
 public final class WriteMessages {
-    public static final List<Class<? extends Record>> TYPES =
-            List.of(WriteFrame.class, WriteReplies.class, LeaderProbe.class, LeaderProbeReply.class);
+    public static final List<Class<? extends Record>> TYPES = List.of(
+            WriteFrame.class,
+            WriteReplies.class,
+            LeaderProbe.class,
+            LeaderProbeReply.class,
+            CursorRequest.class,
+            CursorReply.class);
 
     private WriteMessages() {}
 
@@ -52,6 +58,16 @@ public final class WriteMessages {
     public record LeaderProbe(List<IdInterval> intervals) {}
 
     public record LeaderProbeReply(List<ReplicaReport> reports) {}
+
+    /** Asks the leader of the first range to store {@code proposal} if its sequence follows that of the stored cursor. */
+    public record CursorRequest(long requestId, String producerId, Cursor proposal) {}
+
+    /** @param cursor the stored cursor, or null if the request must be repeated */
+    public record CursorReply(
+            long requestId,
+            @Nullable Cursor cursor,
+            boolean exceedsLimit,
+            @Nullable String leaderNodeId) {}
 
     /** What a replica on the sending node knows of its range. */
     public record ReplicaReport(

@@ -4,6 +4,7 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.CursorResponse;
 import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UpdateResponse;
@@ -23,7 +24,9 @@ import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.ingest.ImportOptions;
 import io.orthant.server.ingest.Importer;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.replica.Cursors.Cursor;
 import io.orthant.server.security.Role;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +42,8 @@ public final class WriteEndpoints {
 
     /** Every range logs and stores the whole list. */
     private static final int MAX_DROP_LIST_SIZE = 4000;
+
+    private static final int MAX_CURSOR_BYTES = 512;
 
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
@@ -66,6 +71,7 @@ public final class WriteEndpoints {
                         this::deleteUsers,
                         userIdsField,
                         Fields.SUPPRESS),
+                createWrite("/cursor", Input.JSON, Execution.INLINE, this::proposeCursor, Fields.VALUE),
                 createWrite(
                         "/users/unsuppress", Input.BULK_JSON, Execution.AUDITED, this::unsuppressUsers, userIdsField),
                 createWrite(
@@ -136,6 +142,21 @@ public final class WriteEndpoints {
         getScope(request).checkBatch(updates.batch());
         return writes.update(updates.batch(), getWriteOptions(request))
                 .thenApply(_ -> new UpdateResponse(updates.submittedPairCount()));
+    }
+
+    private CompletableFuture<?> proposeCursor(Request request) {
+        request.getParameters().require(Fields.PRODUCER_ID);
+        WriteOptions options = getWriteOptions(request);
+        String value = options.sequence() == 0 ? "" : request.getParameters().require(Fields.VALUE);
+        if (value.getBytes(StandardCharsets.UTF_8).length > MAX_CURSOR_BYTES) {
+            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "value: the limit is " + MAX_CURSOR_BYTES + " bytes");
+        }
+        String tagPrefix = getScope(request).prefix();
+        return writes.proposeCursor(
+                        Objects.requireNonNull(options.producerId()),
+                        new Cursor(options.sequence(), value),
+                        options.timeout())
+                .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), tagPrefix));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {
