@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a range that may have lost committed entries without a leader until every node has told what it knows of it. Bounds,
  * generations, terms, replica IDs, operation IDs and metadata versions do not go back on other nodes, so the first entry of the
- * new term, a {@link Command.Reconcile}, moves the range past them. See journal/bug-reissued-operation-ids.md.
+ * new term, a {@link Command.Reconcile}, moves the range past them. See journal/reconciliation.md.
  */
 final class RangeReconciler {
     /** Longer than the pause between two election attempts. */
