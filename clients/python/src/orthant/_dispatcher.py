@@ -16,7 +16,16 @@ from urllib.parse import urlsplit
 
 from ._cluster_pin import ClusterPin
 from ._endpoint import Endpoint, Kind, Request
-from .errors import ConnectError, OrthantError, OverloadedError, RequestTimeoutError, TransportError
+from ._transfer import Transfer
+from .errors import (
+    ConflictError,
+    ConnectError,
+    FailedRange,
+    OrthantError,
+    OverloadedError,
+    RequestTimeoutError,
+    TransportError,
+)
 
 # Lets the node's own timeout error, which names the failed ranges, arrive before the client gives up.
 _GRACE_SECONDS = 0.5
@@ -28,7 +37,7 @@ _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 30.0
 # 50 ms leaves a hedged count time to answer within 100 ms. The other kinds vary more, and cost more to repeat.
-_MIN_HEDGE_SECONDS = {Kind.COUNT: 0.05, Kind.SCAN: 1.0, Kind.UPDATE: 0.5, Kind.BULK_WRITE: 2.0}
+_MIN_HEDGE_SECONDS = {Kind.COUNT: 0.05, Kind.SCAN: 1.0, Kind.EXPORT_PART: 1.0, Kind.UPDATE: 0.5, Kind.BULK_WRITE: 2.0}
 # Hedges add at most 10% to the load, so they cannot feed an overload.
 _TOKENS_PER_SUCCESS = 0.1
 _MAX_TOKENS = 10.0
@@ -119,14 +128,41 @@ class _Call:
         self._preferred_urls = preferred_urls
         self._is_deduplicated = request.kind in (Kind.UPDATE, Kind.BULK_WRITE)
         self._deadline = time.monotonic() + request.timeout
-        self._outcomes: queue.SimpleQueue[tuple[Endpoint, IO[bytes] | Exception]] = queue.SimpleQueue()
-        self._sent_times: dict[Endpoint, float] = {}
+        self._outcomes: queue.SimpleQueue[tuple[Endpoint, Transfer, IO[bytes] | Exception]] = queue.SimpleQueue()
+        self._pending: dict[Endpoint, Transfer] = {}
         self._tried: list[Endpoint] = []
         self._failure: OrthantError | None = None
+        # A node's refusal of a write. It is the call's outcome only if no other attempt has applied or can apply.
+        self._refusal: OrthantError | None = None
         self._possibly_applied_count = 0
         self._backoff_count = 0
 
     def run(self) -> IO[bytes]:
+        try:
+            body = self._await_response()
+        except BaseException:
+            # Also after an interrupt: a write that went on could overwrite the caller's next one.
+            self._abort_attempts()
+            raise
+        if self._request.kind is Kind.EXPORT_PART:
+            self._abort_attempts()
+        return body
+
+    def _abort_attempts(self) -> None:
+        for transfer in self._pending.values():
+            transfer.abort()
+
+    def _track_progress(self, hedge_delay: float) -> bool:
+        """Extend the deadline while a response arrives, and abort other transfers of it. Return whether one does."""
+        now = time.monotonic()
+        for transfer in self._pending.values():
+            self._deadline = max(self._deadline, transfer.progress_time + self._request.timeout)
+        active = [node for node, transfer in self._pending.items() if now - transfer.progress_time < hedge_delay]
+        for endpoint in sorted(active, key=lambda node: self._pending[node].byte_count)[:-1]:
+            self._pending.pop(endpoint).abort()
+        return bool(active)
+
+    def _await_response(self) -> IO[bytes]:
         hedge_delay = self._dispatcher.get_hedge_delay(self._request.kind)
         self._start_attempt()
         while True:
@@ -134,15 +170,19 @@ class _Call:
             remaining = self._deadline + _GRACE_SECONDS - time.monotonic()
             timeout = None if self._request.kind is Kind.COMMAND else max(0.0, min(hedge_delay, remaining))
             try:
-                endpoint, outcome = self._outcomes.get(timeout=timeout)
+                endpoint, transfer, outcome = self._outcomes.get(timeout=timeout)
             except queue.Empty:
+                is_receiving = self._request.kind is Kind.EXPORT_PART and self._track_progress(hedge_delay)
                 if time.monotonic() >= self._deadline + _GRACE_SECONDS:
                     raise self._create_final_error() from None
-                self._start_attempt()
+                if not is_receiving and self._refusal is None:
+                    self._start_attempt()
                 continue
-            sent_time = self._sent_times.pop(endpoint)
+            if transfer.is_aborted:
+                continue
+            sent_time = self._pending.pop(endpoint).start_time
             if not isinstance(outcome, Exception):
-                late_endpoints = [other for other, other_time in self._sent_times.items() if other_time < sent_time]
+                late_endpoints = [node for node, other in self._pending.items() if other.start_time < sent_time]
                 for late_endpoint in late_endpoints:
                     late_endpoint.suspect()
                 self._dispatcher.record_success(self._request.kind, time.monotonic() - sent_time, len(late_endpoints))
@@ -152,29 +192,42 @@ class _Call:
     def _start_attempt(self) -> None:
         endpoint = self._choose_endpoint()
         if endpoint is None:
-            self._tried = list(self._sent_times)
+            self._tried = list(self._pending)
             endpoint = self._choose_endpoint()
-        if endpoint is None or len(self._sent_times) == _MAX_CONCURRENT_ATTEMPTS:
+        if endpoint is None or len(self._pending) == _MAX_CONCURRENT_ATTEMPTS:
             return
-        is_failover = all(other.is_suspected for other in self._sent_times) and not endpoint.is_suspected
-        if self._sent_times and not is_failover and not self._dispatcher.try_acquire_token():
+        is_failover = all(other.is_suspected for other in self._pending) and not endpoint.is_suspected
+        if self._pending and not is_failover and not self._dispatcher.try_acquire_token():
             return
         self._tried.append(endpoint)
-        self._sent_times[endpoint] = time.monotonic()
-        threading.Thread(target=self._run_attempt, args=(endpoint,), daemon=True).start()
+        transfer = self._pending[endpoint] = Transfer()
+        threading.Thread(target=self._run_attempt, args=(endpoint, transfer), daemon=True).start()
 
     def _choose_endpoint(self) -> Endpoint | None:
         return self._dispatcher.choose_endpoint(self._tried, self._preferred_urls)
 
-    def _run_attempt(self, endpoint: Endpoint) -> None:
+    def _run_attempt(self, endpoint: Endpoint, transfer: Transfer) -> None:
         try:
-            self._outcomes.put((endpoint, endpoint.send(self._request, self._request.timeout + 2 * _GRACE_SECONDS)))
+            request = self._request
+            if request.encode_body is not None:
+                request = replace(request, body=request.encode_body(self._deadline - time.monotonic()))
+            self._outcomes.put(
+                (endpoint, transfer, endpoint.send(request, request.timeout + 2 * _GRACE_SECONDS, transfer))
+            )
         except Exception as error:
-            self._outcomes.put((endpoint, error))
+            self._outcomes.put((endpoint, transfer, error))
 
     def _handle_failure(self, endpoint: Endpoint, error: Exception) -> None:
-        if not isinstance(error, OrthantError) or not error.is_retryable:
+        if not isinstance(error, OrthantError):
             raise error
+        if not error.is_retryable:
+            # A conflict and an internal error do not claim that nothing was applied.
+            if not self._is_deduplicated or type(error) in (ConflictError, OrthantError):
+                raise error
+            self._refusal = error
+            if self._pending:
+                return
+            raise self._create_final_error()
         if isinstance(error, TransportError):
             endpoint.suspect()
         is_not_applied = isinstance(error, OverloadedError | ConnectError)
@@ -184,8 +237,10 @@ class _Call:
         if not is_not_applied or self._possibly_applied_count == 0:
             self._failure = error
         self._possibly_applied_count += not is_not_applied
-        if self._sent_times:
+        if self._pending:
             return
+        if self._refusal is not None:
+            raise self._create_final_error()
         if not isinstance(error, TransportError) or self._choose_endpoint() is None:
             self._wait_before_retry(error)
         self._start_attempt()
@@ -201,10 +256,18 @@ class _Call:
         time.sleep(seconds)
 
     def _create_final_error(self) -> OrthantError:
-        if self._failure is None or (self._sent_times and self._possibly_applied_count == 0):
-            urls = ", ".join(endpoint.url for endpoint in self._sent_times)
+        if self._refusal is not None:
+            if not self._pending and self._possibly_applied_count == 0:
+                return self._refusal
+            return RequestTimeoutError(
+                "the outcome is unknown: one attempt may have applied or may still apply, and another was refused with"
+                f" {self._refusal.code}: {self._refusal.detail}",
+                [FailedRange(0, None, "unknown")],
+            )
+        if self._failure is None or (self._pending and self._possibly_applied_count == 0):
+            urls = ", ".join(endpoint.url for endpoint in self._pending)
             return RequestTimeoutError(f"no response from {urls} within {self._request.timeout} s")
-        if self._is_deduplicated and self._possibly_applied_count + len(self._sent_times) > 1:
+        if self._is_deduplicated and self._possibly_applied_count + len(self._pending) > 1:
             # "Rejected" describes one attempt, and another may have applied.
             self._failure.failed_ranges = [replace(item, outcome="unknown") for item in self._failure.failed_ranges]
         return self._failure

@@ -5,11 +5,11 @@ from __future__ import annotations
 import http.client
 import os
 import selectors
-import shutil
 import ssl
 import tempfile
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -18,6 +18,8 @@ from typing import IO
 from urllib.parse import urlsplit
 
 from ._cluster_pin import CLUSTER_HEADER, ClusterPin
+from ._process import get_process_key
+from ._transfer import Transfer
 from .errors import ConnectError, TransportError, parse_error
 
 _CONNECT_TIMEOUT_SECONDS = 3.0
@@ -35,6 +37,8 @@ class Kind(Enum):
 
     COUNT = auto()
     SCAN = auto()
+    # One range of an export, which is late only while no bytes arrive.
+    EXPORT_PART = auto()
     # Carries a producer ID and a sequence, so the ranges discard duplicates.
     UPDATE = auto()
     # A save, drop or delete. It is deduplicated like an update, but can take seconds.
@@ -47,6 +51,8 @@ class Kind(Enum):
 class Request:
     """A GET if ``body`` is None. ``timeout`` is in seconds and covers all attempts.
 
+    ``encode_body``, if given, encodes the body of each attempt from the seconds that remain.
+
     The response is complete only if it ends with ``end_marker``, which is removed from it.
     """
 
@@ -55,6 +61,17 @@ class Request:
     body: bytes | Path | None
     timeout: float
     end_marker: bytes = b""
+    encode_body: Callable[[float], bytes] | None = None
+
+
+class _FinalResponse(http.client.HTTPResponse):
+    """Skips every interim response; the base class skips only 100."""
+
+    def begin(self) -> None:
+        super().begin()
+        while self.status < 200:
+            self.headers = None  # type: ignore[assignment]
+            super().begin()
 
 
 class Endpoint:
@@ -68,7 +85,7 @@ class Endpoint:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls = tls
         self._cluster = cluster
-        self._idle: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
+        self._idle: deque[tuple[http.client.HTTPConnection, float, tuple[int, int]]] = deque()
         self._suspected_until = 0.0
 
     @property
@@ -78,7 +95,7 @@ class Endpoint:
     def suspect(self) -> None:
         self._suspected_until = time.monotonic() + _SUSPICION_SECONDS
 
-    def send(self, request: Request, socket_timeout: float) -> IO[bytes]:
+    def send(self, request: Request, socket_timeout: float, transfer: Transfer) -> IO[bytes]:
         """Return the complete body of a 200 response. The caller closes it."""
         with ExitStack() as files, ExitStack() as on_failure:
             body = files.enter_context(request.body.open("rb")) if isinstance(request.body, Path) else request.body
@@ -87,26 +104,29 @@ class Endpoint:
             on_failure.callback(connection.close)
             content = on_failure.enter_context(tempfile.SpooledTemporaryFile(_MAX_MEMORY_BYTES))
             try:
+                transfer.set_socket(connection.sock)
                 connection.sock.settimeout(socket_timeout)
                 # A node that refuses a request early closes the connection, but its response is still readable.
                 with suppress(BrokenPipeError, ConnectionResetError):
                     headers = {**self._headers, **self._cluster.get_headers(), "Content-Type": content_type}
                     method = "GET" if body is None else "POST"
                     connection.request(method, self._parts.path + request.target, body, headers)
-                response = connection.getresponse()
+                response = files.enter_context(connection.getresponse())
                 self._cluster.check_response(self.url, response.getheader(CLUSTER_HEADER))
                 if response.status != 200:
                     raise parse_error(self.url, response.status, response.read())
-                shutil.copyfileobj(response, content, _BLOCK_BYTES)
+                while block := response.read1(_BLOCK_BYTES):
+                    transfer.record_progress(content.write(block))
                 # http.client detects a truncated body by itself only if it is chunked.
                 if response.length:
                     raise http.client.IncompleteRead(b"", response.length)
                 if not _remove_suffix(content, request.end_marker):
                     raise http.client.HTTPException("the response is incomplete: it lacks its end marker")
+                transfer.set_socket(None)
             except (OSError, http.client.HTTPException) as error:
                 raise TransportError(f"{self.url}: {error!r}") from error
             on_failure.pop_all()
-        self._idle.append((connection, time.monotonic(), os.getpid()))
+        self._idle.append((connection, time.monotonic(), get_process_key()))
         content.seek(0)
         return content
 
@@ -118,10 +138,10 @@ class Endpoint:
     def _acquire_connection(self) -> http.client.HTTPConnection:
         with suppress(IndexError):
             while True:
-                connection, idle_since, process_id = self._idle.pop()
+                connection, idle_since, process_key = self._idle.pop()
                 # Forked processes that shared a connection would read each other's responses.
                 if (
-                    process_id == os.getpid()
+                    process_key == get_process_key()
                     and time.monotonic() - idle_since < _MAX_IDLE_SECONDS
                     and _is_open(connection)
                 ):
@@ -132,6 +152,7 @@ class Endpoint:
             connection = http.client.HTTPSConnection(host, timeout=timeout, blocksize=_BLOCK_BYTES, context=self._tls)
         else:
             connection = http.client.HTTPConnection(host, timeout=timeout, blocksize=_BLOCK_BYTES)
+        connection.response_class = _FinalResponse
         try:
             connection.connect()
         except OSError as error:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import threading
 import uuid
 import zlib
@@ -10,6 +9,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from ._process import get_process_key
 
 # Failures must not accumulate.
 _MAX_FAILED_IMPORT_COUNT = 1024
@@ -79,12 +80,13 @@ class ProducerPool:
             return self._idle.pop() if self._idle else Producer()
 
 
-_pools_by_process_id: dict[int, ProducerPool] = {}
+_pools_by_process_id: dict[tuple[int, int], ProducerPool] = {}
 
 
 def get_producer_pool() -> ProducerPool:
     """Forked processes that shared a producer ID would have their updates discarded as duplicates."""
-    return _pools_by_process_id.get(os.getpid()) or _pools_by_process_id.setdefault(os.getpid(), ProducerPool())
+    key = get_process_key()
+    return _pools_by_process_id.get(key) or _pools_by_process_id.setdefault(key, ProducerPool())
 
 
 def _compute_start_checksum(path: Path) -> int:

@@ -13,7 +13,7 @@ import tempfile
 import time
 import warnings
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
@@ -25,26 +25,30 @@ from ._endpoint import Kind, Request
 from ._producers import get_producer_pool
 from .errors import (
     ConflictError,
+    ConnectError,
+    FailedRange,
     IgnoredColumnsWarning,
+    OrthantError,
+    OverloadedError,
     RequestTimeoutError,
     StaleFencingTokenError,
     TagIncompleteError,
     UnknownTagsWarning,
     UnverifiedTagsWarning,
 )
-from .expression import Expression
+from .expression import Expression, Prefix, TagRange
 from .results import Breakdown, Overlap, Update, UserPage
 
 # Fits one request even with the longest string IDs.
 _IDS_PER_REQUEST = 50_000
 _TAGS_PER_PAGE = 10_000
-# A write attempt ends after this time, and the next one goes through another node.
+# An attempt of an update or deletion ends after this time, and the next one goes through another node.
 _WRITE_ATTEMPT_SECONDS = 5.0
 # Parsing is the bottleneck, so a few ranges in flight suffice.
 _EXPORT_WINDOW_PARTS = 4
 _MAX_EXPORT_ATTEMPTS = 5
 _MAX_PARALLEL_EXPORT_ATTEMPTS = 2
-# The timeout limits a node's wait for a range. A transfer and its retries get this multiple of it.
+# The timeout limits a node's wait for a range. Retries and pauses of the transfer get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
 # The last bytes of a complete export. Behind an HTTP/1.0 proxy, nothing else reveals a truncation.
 _END_MARKER = b"\tend of export\n"
@@ -153,7 +157,7 @@ class Client:
     ) -> Breakdown:
         """Count an audience's users in the tags with ``prefix``, in ``tags``, or in all tags."""
         fields = _encode_options(from_id, to_id, allow_unknown_tags)
-        fields.update(prefix=prefix, tags=None if tags is None else _list_texts(tags), top=top)
+        fields.update(prefix=prefix, tags=None if tags is None else _list_tag_names(tags), top=top)
         response = self._query("/v1/breakdown", Kind.SCAN, expression=str(expression), **fields)
         return Breakdown(response["count"], {item["tag"]: item["count"] for item in response["tags"]})
 
@@ -225,11 +229,11 @@ class Client:
 
     def add_users(self, tag: str, user_ids: Iterable[SupportsIndex | str]) -> int:
         """Add any number of users to a tag, creating it. Return the number of IDs once they are durable."""
-        return sum(self.apply_updates([Update("add", tag, batch)]) for batch in _split_ids(user_ids))
+        return _send_batches(user_ids, lambda batch: self.apply_updates([Update("add", tag, batch)]))
 
     def remove_users(self, tag: str, user_ids: Iterable[SupportsIndex | str]) -> int:
         """Remove any number of users from a tag. Return the number of IDs once the removal is durable."""
-        return sum(self.apply_updates([Update("remove", tag, batch)]) for batch in _split_ids(user_ids))
+        return _send_batches(user_ids, lambda batch: self.apply_updates([Update("remove", tag, batch)]))
 
     def apply_updates(self, updates: Iterable[Update]) -> int:
         """Apply up to 1,000,000 pairs in order, in one request. Retries take effect at most once."""
@@ -290,26 +294,32 @@ class Client:
 
     def drop_tag(self, tag: str) -> None:
         """Delete a tag. Its users stay known."""
-        self._write("/v1/tags/drop", Kind.BULK_WRITE, tag=tag)
+        self._send_drop(tag=tag)
 
     def drop_tags(self, tags: Iterable[str]) -> int:
         """Delete all of ``tags`` or none, and return how many existed."""
-        return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, tags=_list_texts(tags))["dropped_count"])
+        return self._send_drop(tags=_list_tag_names(tags))
 
     def drop_prefix(self, prefix: str) -> int:
         """Delete every tag that starts with ``prefix``, and return their number."""
-        return int(self._write("/v1/tags/drop", Kind.BULK_WRITE, prefix=prefix)["dropped_count"])
+        return self._send_drop(prefix=prefix)
+
+    def _send_drop(self, **fields: Any) -> int:
+        response = self._write("/v1/tags/drop", Kind.BULK_WRITE, **fields)
+        return int(response["dropped_count"])
 
     def delete_users(self, user_ids: Iterable[SupportsIndex | str], *, suppress: bool = False) -> None:
         """Remove users from every tag and from ``ALL``. With ``suppress``, the cluster ignores later adds of them."""
         fields = {"suppress": True} if suppress else {}
-        for batch in _split_ids(user_ids):
-            self._write("/v1/users/delete", Kind.BULK_WRITE, user_ids=batch, **fields)
+        _send_batches(user_ids, lambda batch: self._write_users("/v1/users/delete", user_ids=batch, **fields))
 
     def unsuppress_users(self, user_ids: Iterable[SupportsIndex | str]) -> None:
         """Let later adds of suppressed users apply again. It restores no tag."""
-        for batch in _split_ids(user_ids):
-            self._write("/v1/users/unsuppress", Kind.BULK_WRITE, user_ids=batch)
+        _send_batches(user_ids, lambda batch: self._write_users("/v1/users/unsuppress", user_ids=batch))
+
+    def _write_users(self, path: str, **fields: Any) -> None:
+        if self._write(path, Kind.BULK_WRITE, **fields) != {}:
+            raise OrthantError("the response is not a node's acknowledgement; the outcome is unknown")
 
     def _write_parts(self, expression: str, fields: dict[str, Any], path: Path) -> None:
         """Start again after a save, replace or drop of one of the expression's tags."""
@@ -375,12 +385,12 @@ class Client:
         """Yield each range's text in order, fetched in parallel straight from its replicas."""
 
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
-            # Planning has validated the tags against the whole cluster.
-            options = _encode_options(part["from_id"], part.get("to_id"), allow_unknown_tags=True)
+            # Planning has validated the tags of its version. A single stream has no version, and the caller's option.
+            options = _encode_options(part["from_id"], part.get("to_id"), part.get("allow_unknown_tags", True))
             options["version"] = plan.get("version")
             body = _encode_body(self._timeout, expression=expression, format="text", end_marker=True, **options)
             timeout = self._timeout * _TRANSFER_TIMEOUT_FACTOR * part.get("range_count", 1)
-            request = Request(Kind.SCAN, "/v1/export", body, timeout, _END_MARKER)
+            request = Request(Kind.EXPORT_PART, "/v1/export", body, timeout, _END_MARKER)
             try:
                 return self._dispatcher.send(request, part["urls"])
             except ConflictError as error:
@@ -402,12 +412,50 @@ class Client:
 
     def _write(self, path: str, kind: Kind, **fields: Any) -> Any:
         with get_producer_pool().lend_producer() as producer:
-            body = _encode_body(min(self._write_timeout, _WRITE_ATTEMPT_SECONDS), **asdict(producer), **fields)
-            return self._send(Request(kind, path, body, self._write_timeout))
+
+            def encode_attempt(remaining_seconds: float) -> bytes:
+                rounded = (max(0.0, remaining_seconds) // _WRITE_ATTEMPT_SECONDS + 1) * _WRITE_ATTEMPT_SECONDS
+                return _encode_body(min(self._write_timeout, rounded), **fields)
+
+            fields.update(asdict(producer))
+            # A save or drop that times out starts over, so an attempt gets all the time that remains.
+            encoder = encode_attempt if path.startswith("/v1/tags/") else None
+            return self._send(Request(kind, path, encode_attempt(0), self._write_timeout, encode_body=encoder))
 
     def _send(self, request: Request) -> Any:
         with self._dispatcher.send(request) as body:
-            return json.load(body)
+            try:
+                response = json.load(body, object_hook=_ResponseObject)
+            except ValueError as error:
+                raise OrthantError(f"the response is not JSON: {error}") from error
+        if not isinstance(response, dict):
+            raise OrthantError("the response is not a JSON object")
+        return response
+
+
+class _ResponseObject(dict[str, Any]):
+    def __missing__(self, name: str) -> Any:
+        raise OrthantError(f"the response lacks the field {name!r}, so it is not a node's")
+
+
+def _send_batches(user_ids: Iterable[SupportsIndex | str], send_batch: Callable[[list[int | str]], object]) -> int:
+    """Return the number of IDs. The error of one request says nothing of the IDs before and after it."""
+    sent_count = 0
+    for batch in _split_ids(user_ids):
+        try:
+            send_batch(batch)
+        except OrthantError as error:
+            if sent_count == 0 and (len(batch) < _IDS_PER_REQUEST or not error.failed_ranges):
+                raise
+            # OverloadedError means that nothing was applied.
+            error_class = RequestTimeoutError if isinstance(error, OverloadedError | ConnectError) else type(error)
+            raise error_class(
+                f"the write is incomplete: only the first {sent_count} IDs are confirmed, so repeat the call."
+                f" One of its requests failed with {error.code}: {error.detail}",
+                [FailedRange(0, None, "unknown")],
+            ) from error
+        sent_count += len(batch)
+    return sent_count
 
 
 def _warn_of_empty_tags(response: Any, stacklevel: int) -> None:
@@ -440,20 +488,38 @@ def _to_millis(seconds: float) -> int:
 def _list_texts(items: Iterable[Expression | str]) -> list[str]:
     if isinstance(items, str):
         raise TypeError(f"expected a list, but got the string {items!r}")
+    _refuse_table("the list", items)
     return [str(item) for item in items]
+
+
+def _list_tag_names(tags: Iterable[str]) -> list[str]:
+    """Refuse an expression such as ``tag("a")``, whose quotes would become part of the name."""
+    _refuse_table("tags", tags)
+    names = tags if isinstance(tags, str) else list(tags)
+    if any(isinstance(name, Expression | Prefix | TagRange) for name in names):
+        raise TypeError("tags must contain tag names as strings, but contains an expression")
+    return _list_texts(names)
+
+
+def _refuse_table(name: str, items: object) -> None:
+    """A DataFrame iterates over its column labels."""
+    if (dimension_count := getattr(items, "ndim", 1)) > 1:
+        raise TypeError(f"{name} must have 1 dimension, but has {dimension_count}; pass one column")
 
 
 def _iterate_ids(user_ids: Iterable[SupportsIndex | str]) -> Iterator[SupportsIndex | str]:
     """Refuse a single string, whose characters would read as users."""
-    if isinstance(user_ids, (str, bytes)):
+    if isinstance(user_ids, (str, bytes, bytearray)):
         raise TypeError(f"user_ids must be a list, but is the string {user_ids!r}")
+    _refuse_table("user_ids", user_ids)
     return iter(user_ids)
 
 
 def _list_ids(user_ids: Iterable[SupportsIndex | str]) -> list[int | str]:
     """Refuse floats, which round IDs above 2^53, and a boolean mask, which would read as the users 0 and 1."""
     values = list(_iterate_ids(user_ids))
-    if bool in set(map(type, values)):
+    # NumPy's type is named bool_ or bool, and is no subclass of Python's.
+    if any(value_type.__name__ in ("bool", "bool_") for value_type in set(map(type, values))):
         raise TypeError("user_ids must be integers or strings, but contains a bool")
     return [value if isinstance(value, str) else operator.index(value) for value in values]
 

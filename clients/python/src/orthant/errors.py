@@ -122,6 +122,12 @@ class UnverifiedTagsWarning(UserWarning):
 
 
 _CLASSES_BY_CODE = {error_class.code: error_class for error_class in OrthantError.__subclasses__()}
+_CLASSES_BY_PROXY_STATUS: dict[int, type[OrthantError]] = {
+    429: OverloadedError,
+    502: TransportError,
+    503: TransportError,
+    504: TransportError,
+}
 
 
 def parse_error(url: str, status: int, body: bytes) -> OrthantError:
@@ -135,5 +141,5 @@ def parse_error(url: str, status: int, body: bytes) -> OrthantError:
         return _CLASSES_BY_CODE.get(problem["code"], OrthantError)(problem.get("detail", ""), ranges)
     except (ValueError, KeyError, TypeError, AttributeError):
         # The response is from a proxy or another service.
-        error_class = TransportError if status in (502, 503, 504) else OrthantError
+        error_class = _CLASSES_BY_PROXY_STATUS.get(status, OrthantError)
         return error_class(f"{url}: HTTP status {status} without a problem document")

@@ -106,6 +106,10 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, DurationConverter::parseDuration)
+                .setExecutionStrategy(parsed -> {
+                    ArgumentChecks.checkArguments(parsed);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .setParameterExceptionHandler((failure, ignored) -> reportUsageError(failure))
                 .setExecutionExceptionHandler((failure, command, ignored) -> reportFailure(failure, command.getErr()))
                 .execute(arguments);

@@ -1,5 +1,6 @@
 package io.orthant.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.api.CreatedToken;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.PreparedCommand;
@@ -158,7 +159,9 @@ public final class AdminClient {
     }
 
     private byte[] run(String operation, Bodies.FieldWriter fields) {
-        return Dispatcher.await(
+        byte[] body = Dispatcher.await(
                 client.sendCommand("/v1/admin/" + operation, Bodies.encodeObject(timeout, fields), timeout));
+        Bodies.parse(body, ObjectNode.class);
+        return body;
     }
 }

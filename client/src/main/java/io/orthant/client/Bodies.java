@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.Json;
@@ -149,7 +151,14 @@ final class Bodies {
 
     static <T> T parse(byte[] body, Class<T> type) {
         try {
-            return Json.MAPPER.readValue(body, type);
+            T value = Json.MAPPER
+                    .readerFor(type)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(body);
+            if (value == null) {
+                throw new IOException("the body is null");
+            }
+            return value;
         } catch (IOException e) {
             throw new OrthantException(ErrorCode.INTERNAL, "the response is not a " + type.getSimpleName(), e);
         }
@@ -162,7 +171,7 @@ final class Bodies {
                     && "count".equals(json.nextFieldName())
                     && json.nextToken() == JsonToken.VALUE_NUMBER_INT) {
                 long count = json.getLongValue();
-                if (json.nextToken() == JsonToken.END_OBJECT) {
+                if (json.nextToken() == JsonToken.END_OBJECT && json.nextToken() == null) {
                     return new CountResponse(count, null, null);
                 }
             }
@@ -189,6 +198,14 @@ final class Bodies {
         return parse(body, UsersResponse.class);
     }
 
+    /** Checks the response to a write without a result, which is {@code {}}. */
+    static void checkAcknowledgement(byte[] body) {
+        if (!parse(body, ObjectNode.class).isEmpty()) {
+            throw new OrthantException(
+                    ErrorCode.INTERNAL, "the response is not a node's acknowledgement; the outcome is unknown");
+        }
+    }
+
     static long parseUpdateCount(byte[] body) {
         return parse(body, UpdateResponse.class).updateCount();
     }
@@ -204,7 +221,11 @@ final class Bodies {
             cause = e;
         }
         // The response is from a proxy or another service.
-        ErrorCode code = status >= 502 && status <= 504 ? ErrorCode.TRANSPORT : ErrorCode.INTERNAL;
+        ErrorCode code = switch (status) {
+            case 429 -> ErrorCode.OVERLOADED;
+            case 502, 503, 504 -> ErrorCode.TRANSPORT;
+            default -> ErrorCode.INTERNAL;
+        };
         return new OrthantException(code, url + ": HTTP status " + status + " without a problem document", cause);
     }
 }

@@ -2,7 +2,9 @@ package io.orthant.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts of one request: the first, hedges while it is late, and retries after failures. The first success or
- * permanent error ends the call. Attempts that lost are left to finish, because cancelling closes their connections.
+ * permanent error ends the call, except that a write's refusal waits for the other attempts. Attempts that lost are left to
+ * finish, because cancelling closes their connections. Those of a cancelled call, a failed write or an export are aborted.
  */
 final class Call {
     /** Lets the node's own timeout error, which names the failed ranges, arrive before the client gives up. */
@@ -39,17 +42,41 @@ final class Call {
     private static final List<FailedRange> REJECTED_EVERYWHERE =
             List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED));
 
-    private record Attempt(Endpoint endpoint, long sentNanos) {}
+    private record Attempt(
+            Endpoint endpoint,
+            long sentNanos,
+            CompletableFuture<byte[]> response,
+            @Nullable SpooledBody spool) {
+        void abortAttempt() {
+            response.cancel(false);
+            if (spool != null) {
+                spool.close();
+            }
+        }
+
+        long getIdleNanos() {
+            return spool == null ? Long.MAX_VALUE : spool.getIdleNanos();
+        }
+
+        long getReceivedByteCount() {
+            return spool == null ? 0 : spool.getByteCount();
+        }
+    }
 
     private final Dispatcher dispatcher;
     private final Request request;
     private final List<Endpoint> preferred;
     private final HedgePolicy policy;
-    private final long deadlineNanos;
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final List<Attempt> pending = new ArrayList<>(2);
     private final List<Endpoint> tried = new ArrayList<>(2);
+    private long deadlineNanos;
     private @Nullable Future<?> timer;
+    private volatile @Nullable SpooledBody spooledResult;
+
+    /** A node's refusal of a write. It is the call's outcome only if no other attempt has applied or can apply. */
+    private @Nullable OrthantException refusal;
+
     private @Nullable OrthantException reportedFailure;
     private boolean isFinished;
     private int possiblyAppliedCount;
@@ -65,32 +92,87 @@ final class Call {
     }
 
     CompletableFuture<byte[]> start() {
+        result.whenComplete((body, failure) -> {
+            if (failure != null) {
+                handleCancellation();
+            }
+        });
         advance();
         return result;
+    }
+
+    /** Returns the body of an export part, once the call has succeeded. */
+    SpooledBody getSpooledResult() {
+        return Objects.requireNonNull(spooledResult);
+    }
+
+    /** Does nothing if the call itself has reported the failure. */
+    private synchronized void handleCancellation() {
+        if (!isFinished) {
+            finish();
+            abortPendingAttempts();
+        }
+    }
+
+    private void abortPendingAttempts() {
+        List.copyOf(pending).forEach(Attempt::abortAttempt);
+    }
+
+    /** Extends the deadline while a response arrives, and aborts other transfers of it. Returns whether one is arriving. */
+    private boolean trackProgress(long now) {
+        long idleNanos = pending.stream().mapToLong(Attempt::getIdleNanos).min().orElse(Long.MAX_VALUE);
+        if (idleNanos == Long.MAX_VALUE) {
+            return false;
+        }
+        deadlineNanos += Math.max(0, now - idleNanos + request.timeout().toNanos() - deadlineNanos);
+        List<Attempt> active = pending.stream()
+                .filter(attempt -> attempt.getIdleNanos() < policy.getDelayNanos())
+                .toList();
+        Attempt leader = active.stream()
+                .max(Comparator.comparingLong(Attempt::getReceivedByteCount))
+                .orElse(null);
+        for (Attempt attempt : active) {
+            if (!attempt.equals(leader)) {
+                pending.remove(attempt);
+                attempt.abortAttempt();
+            }
+        }
+        return leader != null;
     }
 
     /** Sends the next attempt if one is due, and sets the timer. Runs at the start, after a failure and on the timer. */
     private void advance() {
         Attempt attempt = null;
+        Duration attemptRemaining;
         OrthantException failure = null;
         synchronized (this) {
             if (isFinished || result.isDone()) {
                 return;
             }
             long now = System.nanoTime();
+            boolean isReceiving = request.kind() == RequestKind.EXPORT_PART && trackProgress(now);
+            attemptRemaining = Duration.ofNanos(Math.max(0, deadlineNanos - now));
             long remainingNanos = deadlineNanos + GRACE_NANOS - now;
             if (remainingNanos <= 0 || dispatcher.isClosed()) {
+                if (abortsOnFailure()) {
+                    pending.forEach(late -> late.endpoint.suspect());
+                }
                 failure = finishWithFailure();
+            } else if (refusal != null) {
+                setTimer(remainingNanos);
+            } else if (isReceiving) {
+                setTimer(Math.min(policy.getDelayNanos(), remainingNanos));
             } else {
-                attempt = now - deadlineNanos < 0 || tried.isEmpty() ? createAttempt(now) : null;
                 boolean canHedge = dispatcher.isHedging() && request.kind() != RequestKind.COMMAND;
+                boolean isDue = (canHedge || pending.isEmpty()) && (now - deadlineNanos < 0 || tried.isEmpty());
+                attempt = isDue ? createAttempt(now) : null;
                 setTimer(canHedge ? Math.min(computeHedgeDelayNanos(attempt, now), remainingNanos) : remainingNanos);
             }
         }
         if (failure != null) {
             result.completeExceptionally(failure);
         } else if (attempt != null) {
-            send(attempt);
+            send(attempt, attemptRemaining);
         }
     }
 
@@ -122,7 +204,11 @@ final class Call {
             }
             dispatcher.recordHedge();
         }
-        Attempt attempt = new Attempt(endpoint, now);
+        Attempt attempt = new Attempt(
+                endpoint,
+                now,
+                new CompletableFuture<>(),
+                request.kind() == RequestKind.EXPORT_PART ? new SpooledBody() : null);
         pending.add(attempt);
         tried.add(endpoint);
         return attempt;
@@ -143,22 +229,29 @@ final class Call {
         return endpoint;
     }
 
-    private void send(Attempt attempt) {
+    private void send(Attempt attempt, Duration remaining) {
         // The timer ends the call first. This limit then closes the connection, which cancels the query on the node.
-        Duration timeout =
-                Duration.ofNanos(Math.max(0, deadlineNanos - attempt.sentNanos) + GRACE_NANOS + CLOSE_DELAY_NANOS);
-        dispatcher.getTransport().send(attempt.endpoint.url, request, timeout).whenComplete((body, failure) -> {
+        Duration timeout = remaining.plusNanos(GRACE_NANOS + CLOSE_DELAY_NANOS);
+        attempt.response.whenComplete((body, failure) -> {
             if (failure == null) {
                 handleSuccess(attempt, body);
-            } else {
+            } else if (!attempt.response.isCancelled()) {
                 handleFailure(attempt, OrthantException.from(failure));
             }
         });
+        dispatcher
+                .getTransport()
+                .send(
+                        attempt.endpoint.url,
+                        request.withRemainingTime(remaining),
+                        timeout,
+                        attempt.spool,
+                        attempt.response);
     }
 
     private void handleSuccess(Attempt winner, byte[] body) {
         synchronized (this) {
-            if (isFinished) {
+            if (isFinished || !pending.contains(winner)) {
                 return;
             }
             finish();
@@ -170,11 +263,17 @@ final class Call {
                     dispatcher.getEndpoints().suspectZoneIfSilent(loser.endpoint);
                 }
             }
+            if (winner.spool != null) {
+                spooledResult = winner.spool;
+                pending.remove(winner);
+                abortPendingAttempts();
+            }
         }
         result.complete(body);
     }
 
     private void handleFailure(Attempt attempt, OrthantException failure) {
+        attempt.abortAttempt();
         ErrorCode code = failure.getCode();
         if (code == ErrorCode.TRANSPORT) {
             attempt.endpoint.suspect();
@@ -184,15 +283,32 @@ final class Call {
                 || failure.getFailedRanges().equals(REJECTED_EVERYWHERE);
         OrthantException finalFailure = null;
         synchronized (this) {
-            if (isFinished) {
+            if (isFinished || !pending.remove(attempt)) {
                 return;
             }
-            pending.remove(attempt);
-            recordFailure(failure, isNotApplied);
-            if (!code.isRetryable()
+            // A conflict and an internal error do not claim that nothing was applied.
+            if (request.kind().isDeduplicated()
+                    && !code.isRetryable()
+                    && code != ErrorCode.CONFLICT
+                    && code != ErrorCode.INTERNAL) {
+                refusal = failure;
+            } else {
+                recordFailure(failure, isNotApplied);
+            }
+            if (code == ErrorCode.CONFLICT || code == ErrorCode.INTERNAL) {
+                refusal = null;
+            }
+            if (refusal != null) {
+                if (!pending.isEmpty()) {
+                    return;
+                }
+                finalFailure = finishWithFailure();
+            } else if (!code.isRetryable()
                     || !dispatcher.isRetrying()
                     || (request.kind() == RequestKind.COMMAND && !isNotApplied)) {
-                reportedFailure = failure;
+                if (!isNotApplied || request.kind().isQuery()) {
+                    reportedFailure = failure;
+                }
                 finalFailure = finishWithFailure();
             } else if (!pending.isEmpty()) {
                 return;
@@ -254,8 +370,25 @@ final class Call {
         }
     }
 
+    private boolean abortsOnFailure() {
+        return !request.kind().isQuery() || request.kind() == RequestKind.EXPORT_PART;
+    }
+
     private OrthantException finishWithFailure() {
         finish();
+        if (abortsOnFailure()) {
+            abortPendingAttempts();
+        }
+        if (refusal != null) {
+            return pending.isEmpty() && possiblyAppliedCount == 0
+                    ? refusal
+                    : new OrthantException(
+                            ErrorCode.TIMEOUT,
+                            "the outcome is unknown: one attempt may have applied or may still apply, and another was refused with "
+                                    + refusal.getMessage(),
+                            List.of(new FailedRange(0, null, FailedRange.Outcome.UNKNOWN)),
+                            refusal);
+        }
         OrthantException failure = reportedFailure;
         if (failure == null || (!pending.isEmpty() && possiblyAppliedCount == 0)) {
             String urls = pending.stream()

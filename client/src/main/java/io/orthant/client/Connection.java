@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -28,12 +29,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
      *
      * @param timeout closes the connection if the exchange has not ended; null if the caller watches its progress
      * @param stream receives the body of a 200 response instead of {@code result}, if it is not null
+     * @param spool does the same, and each of its appends restarts {@code timeout}
+     * @param result cancelling it aborts the exchange
      */
     record Exchange(
             HttpRequest request,
             ClusterPin cluster,
             @Nullable Duration timeout,
             @Nullable ResponseStream stream,
+            @Nullable SpooledBody spool,
             CompletableFuture<byte[]> result) {}
 
     private final URI url;
@@ -65,13 +69,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     void start(Exchange exchange) {
         channel.eventLoop().execute(() -> {
             current = exchange;
-            Duration timeout = exchange.timeout;
-            if (timeout != null) {
-                timer = channel.eventLoop()
-                        .schedule(
-                                () -> fail("no response within " + timeout.toMillis() + " ms", null),
-                                timeout.toNanos(),
-                                TimeUnit.NANOSECONDS);
+            if (exchange.result.isDone()) {
+                abortExchange(exchange);
+                return;
+            }
+            exchange.result.whenComplete((ignored, failure) -> {
+                if (exchange.result.isCancelled()) {
+                    channel.eventLoop().execute(() -> abortExchange(exchange));
+                }
+            });
+            if (exchange.timeout != null) {
+                scheduleTimeout(exchange, exchange.timeout, 0);
             }
             if (channel.isActive()) {
                 channel.writeAndFlush(exchange.request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
@@ -79,6 +87,48 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 fail("the connection was closed", null);
             }
         });
+    }
+
+    /** Resets the connection. An orderly close would still deliver the bytes in the TLS and socket buffers. */
+    void abortConnection() {
+        channel.eventLoop().execute(this::discardChannel);
+    }
+
+    private void discardChannel() {
+        if (channel.isActive()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.pipeline().firstContext().close();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The connection may already serve another exchange.
+    private void abortExchange(Exchange exchange) {
+        if (current == exchange) {
+            reset();
+            discardChannel();
+        }
+    }
+
+    private void scheduleTimeout(Exchange exchange, Duration timeout, long elapsedNanos) {
+        Runnable check = () -> {
+            long idleNanos = exchange.spool == null ? Long.MAX_VALUE : exchange.spool.getIdleNanos();
+            if (idleNanos < timeout.toNanos()) {
+                scheduleTimeout(exchange, timeout, idleNanos);
+            } else {
+                fail("no response within " + timeout.toMillis() + " ms", null);
+            }
+        };
+        timer = channel.eventLoop().schedule(check, timeout.toNanos() - elapsedNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void appendToSpool(Exchange exchange, SpooledBody spool, ByteBuf bytes) {
+        try {
+            spool.appendBytes(bytes);
+        } catch (IOException e) {
+            abortExchange(exchange);
+            exchange.result.completeExceptionally(
+                    new OrthantException(ErrorCode.INTERNAL, "cannot buffer the response in java.io.tmpdir: " + e, e));
+        }
     }
 
     @Override
@@ -104,15 +154,20 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 exchange.stream.open(channel);
             }
         }
+        if (status < 200) {
+            return; // An interim response, which the final one follows.
+        }
         if (message instanceof HttpContent content) {
             ByteBuf bytes = content.content();
             if (status == 200 && exchange.stream != null) {
                 exchange.stream.append(bytes);
+            } else if (status == 200 && exchange.spool != null) {
+                appendToSpool(exchange, exchange.spool, bytes);
             } else {
                 bytes.readBytes(body, bytes.readableBytes());
             }
         }
-        if (message instanceof LastHttpContent) {
+        if (message instanceof LastHttpContent && current != null) {
             complete(exchange);
         }
     }
@@ -146,7 +201,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private void fail(String reason, @Nullable Throwable cause) {
         Exchange exchange = current;
         reset();
-        channel.close();
+        discardChannel();
         if (exchange != null) {
             exchange.result.completeExceptionally(
                     new OrthantException(ErrorCode.TRANSPORT, url + ": " + reason, cause));

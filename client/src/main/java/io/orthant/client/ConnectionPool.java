@@ -13,6 +13,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
@@ -50,6 +51,7 @@ final class ConnectionPool implements AutoCloseable {
     private final @Nullable SSLContext sslContext;
     private final Map<URI, NodeConnections> connectionsByUrl = new ConcurrentHashMap<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+    private final HostResolver resolver;
     private final SharedEventLoops sharedLoops;
     private final EventLoopGroup eventLoops;
     private final long handshakeIntervalNanos;
@@ -60,7 +62,12 @@ final class ConnectionPool implements AutoCloseable {
      * @param sslContext null for the JDK's default, which is loaded only if a URL needs it
      * @param handshakeInterval between the TLS connections that a large pool opens
      */
-    ConnectionPool(@Nullable SSLContext sslContext, SharedEventLoops sharedLoops, Duration handshakeInterval) {
+    ConnectionPool(
+            @Nullable SSLContext sslContext,
+            SharedEventLoops sharedLoops,
+            Duration handshakeInterval,
+            HostResolver resolver) {
+        this.resolver = resolver;
         handshakeIntervalNanos = handshakeInterval.toNanos();
         this.sharedLoops = sharedLoops;
         eventLoops = sharedLoops.acquire();
@@ -112,14 +119,33 @@ final class ConnectionPool implements AutoCloseable {
         }
         return CompletableFuture.runAsync(
                         () -> {}, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run))
-                .thenCompose(ignored -> isClosed
-                        ? CompletableFuture.failedFuture(createConnectFailure(url, null))
-                        : connect(url, idleListener));
+                .thenCompose(ignored -> connect(url, idleListener));
     }
 
     private CompletableFuture<Connection> connect(URI url, Consumer<Connection> idleListener) {
-        boolean isTls = url.getScheme().equals("https");
         String host = url.getHost().replace("[", "").replace("]", "");
+        return resolver.resolveHost(host)
+                .exceptionally(failure -> {
+                    throw createConnectFailure(url, Objects.requireNonNullElse(failure.getCause(), failure));
+                })
+                .thenCompose(addresses -> {
+                    CompletableFuture<Connection> result = connectToAddress(url, host, addresses.get(0), idleListener);
+                    for (InetAddress address : addresses.subList(1, addresses.size())) {
+                        // A refused handshake explains more than the refused connection of another address.
+                        result = result.exceptionallyCompose(
+                                failure -> connectToAddress(url, host, address, idleListener)
+                                        .exceptionallyCompose(ignored -> CompletableFuture.failedFuture(failure)));
+                    }
+                    return result;
+                });
+    }
+
+    private CompletableFuture<Connection> connectToAddress(
+            URI url, String host, InetAddress address, Consumer<Connection> idleListener) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(createConnectFailure(url, null));
+        }
+        boolean isTls = url.getScheme().equals("https");
         int port = url.getPort() >= 0 ? url.getPort() : isTls ? 443 : 80;
         ChannelFuture connected = new Bootstrap()
                 .group(eventLoops)
@@ -140,7 +166,7 @@ final class ConnectionPool implements AutoCloseable {
                         channel.closeFuture().addListener(closed -> channels.remove(channel));
                     }
                 })
-                .connect(host, port);
+                .connect(address, port);
         CompletableFuture<Connection> result = new CompletableFuture<>();
         connected.addListener(done -> {
             Channel channel = connected.channel();

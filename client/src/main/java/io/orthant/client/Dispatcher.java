@@ -71,12 +71,22 @@ final class Dispatcher implements AutoCloseable {
 
     /** Sends a request, to the {@code preferred} endpoints first, and returns the body of the 200 response. */
     CompletableFuture<byte[]> send(Request request, List<Endpoint> preferred) {
+        return startCall(new Call(this, request, preferred));
+    }
+
+    /** As {@link #send}, for a request of the kind {@link RequestKind#EXPORT_PART}. The caller closes the result. */
+    CompletableFuture<SpooledBody> download(Request request, List<Endpoint> preferred) {
+        Call call = new Call(this, request, preferred);
+        return Futures.mapResult(startCall(call), ignored -> call.getSpooledResult());
+    }
+
+    private CompletableFuture<byte[]> startCall(Call call) {
         if (callCount.incrementAndGet() > MAX_CALLS_IN_FLIGHT) {
             callCount.decrementAndGet();
             return CompletableFuture.failedFuture(new OrthantException(
                     ErrorCode.OVERLOADED, "this client already has " + MAX_CALLS_IN_FLIGHT + " requests in flight"));
         }
-        CompletableFuture<byte[]> result = new Call(this, request, preferred).start();
+        CompletableFuture<byte[]> result = call.start();
         result.whenComplete((body, failure) -> callCount.decrementAndGet());
         refreshMembers();
         return result;
@@ -93,8 +103,10 @@ final class Dispatcher implements AutoCloseable {
                     "/v1/nodes?allow_stale=true", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
             discovery = new Call(this, request, List.of())
                     .start()
-                    .thenAcceptAsync(body -> endpoints.setMembers(
-                            Bodies.parse(body, NodesResponse.class).nodes()))
+                    .thenAcceptAsync(
+                            body -> endpoints.setMembers(
+                                    Bodies.parse(body, NodesResponse.class).nodes()),
+                            Futures.EXECUTOR)
                     .exceptionally(failure -> {
                         LOGGER.debug("node discovery failed", failure);
                         if (OrthantException.from(failure).getCode().isRetryable()) {
@@ -106,7 +118,7 @@ final class Dispatcher implements AutoCloseable {
         return discovery;
     }
 
-    /** Waits for a result and throws its failure with the caller's stack trace. */
+    /** Waits for a result and throws its failure with the caller's stack trace. An interrupt cancels {@code future}. */
     static <T> T await(Future<T> future) {
         try {
             return future.get();
@@ -115,6 +127,7 @@ final class Dispatcher implements AutoCloseable {
             throw new OrthantException(
                     failure.getCode(), failure.getDetail(), failure.getFailedRanges(), failure.getCause());
         } catch (InterruptedException e) {
+            future.cancel(false);
             Thread.currentThread().interrupt();
             throw new OrthantException(ErrorCode.INTERNAL, "interrupted while waiting for a response", e);
         }

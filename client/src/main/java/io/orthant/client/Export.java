@@ -1,6 +1,5 @@
 package io.orthant.client;
 
-import io.orthant.client.api.ExportEndMarker;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
 import io.orthant.client.api.IdType;
@@ -8,6 +7,7 @@ import io.orthant.client.api.QueryOptions;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -55,10 +57,15 @@ public final class Export {
     /** A part that takes this long has waited for a node that yields to counts; more requests would only queue there. */
     private static final long SLOW_PART_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    /** The timeout limits a node's wait for the range. The transfer and retries after 429 get this multiple of it. */
+    /** The timeout limits a node's wait for the range. Retries after 429 and pauses of the transfer get this multiple of it. */
     private static final int TRANSFER_TIMEOUT_FACTOR = 12;
 
     private static final int MAX_OUTDATED_PLAN_COUNT = 2;
+    private static final int TEXT_BLOCK_BYTES = 1 << 20;
+
+    /** An isolated ID takes ten times its serialized size on the heap, so a large part is decoded in pieces. */
+    private static final int BUCKETS_PER_BITMAP = 64;
+
     private static final int IDS_PER_STREAMED_PART = 16_384;
 
     private final Dispatcher dispatcher;
@@ -68,6 +75,9 @@ public final class Export {
     private final Supplier<InputStream> textStreamOpener;
     private final AtomicInteger outdatedPlanCount = new AtomicInteger();
     private volatile ExportPlan plan;
+
+    /** A plan lists only the ranges that had users at its time, so it serves one read. */
+    private final AtomicBoolean isPlanUsed = new AtomicBoolean();
 
     Export(
             Dispatcher dispatcher,
@@ -109,7 +119,7 @@ public final class Export {
                 text -> StandardCharsets.UTF_8.decode(text).toString().lines().forEach(action));
     }
 
-    /** Passes the audience to {@code action} as one bitmap per range, in ascending order, in bounded memory. */
+    /** Passes the audience to {@code action} as one bitmap per range, or several for a large range, in ascending order, in bounded memory. */
     public void forEachBitmap(Consumer<Roaring64NavigableMap> action) {
         readBitmaps(action, null);
     }
@@ -183,8 +193,7 @@ public final class Export {
     }
 
     private void forEachText(Consumer<ByteBuffer> action) {
-        if (!tryFetchParts(
-                ExportFormat.TEXT, body -> action.accept(ByteBuffer.wrap(body, 0, getTextLength(body))), null)) {
+        if (!tryFetchParts(ExportFormat.TEXT, body -> readTextPart(body, action), null)) {
             readStream(ids ->
                     action.accept(ByteBuffer.wrap((String.join("\n", ids) + "\n").getBytes(StandardCharsets.UTF_8))));
         }
@@ -195,7 +204,7 @@ public final class Export {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST, "the cluster has string IDs, which can be exported only as text");
         }
-        if (!tryFetchParts(ExportFormat.ROARING64, body -> action.accept(decodeBitmap(body)), outputReset)) {
+        if (!tryFetchParts(ExportFormat.ROARING64, body -> readBitmapPart(body, action), outputReset)) {
             readStream(ids -> action.accept(Roaring64NavigableMap.bitmapOf(
                     ids.stream().mapToLong(Long::parseLong).toArray())));
         }
@@ -206,12 +215,22 @@ public final class Export {
      *
      * @param outputReset undoes the calls of {@code action}; null if that is impossible
      */
-    private boolean tryFetchParts(ExportFormat format, Consumer<byte[]> action, @Nullable Runnable outputReset) {
-        while (outdatedPlanCount.get() < MAX_OUTDATED_PLAN_COUNT) {
-            PartIterator parts = null;
-            try {
-                parts = new PartIterator(format);
-                parts.forEachRemaining(action);
+    private boolean tryFetchParts(ExportFormat format, Consumer<SpooledBody> action, @Nullable Runnable outputReset) {
+        while (true) {
+            if (isPlanUsed.getAndSet(true)) {
+                plan = planner.get();
+            }
+            if (outdatedPlanCount.get() >= MAX_OUTDATED_PLAN_COUNT) {
+                return false;
+            }
+            boolean hasOutput = false;
+            try (PartIterator parts = new PartIterator(format)) {
+                while (parts.hasNext()) {
+                    try (SpooledBody part = parts.next()) {
+                        hasOutput = true;
+                        action.accept(part);
+                    }
+                }
                 outdatedPlanCount.set(0);
                 return true;
             } catch (OrthantException e) {
@@ -219,15 +238,13 @@ public final class Export {
                     throw e;
                 }
                 outdatedPlanCount.incrementAndGet();
-                plan = planner.get();
                 if (outputReset != null) {
                     outputReset.run();
-                } else if (parts != null) {
+                } else if (hasOutput) {
                     throw e;
                 }
             }
         }
-        return false;
     }
 
     private void readStream(Consumer<List<String>> action) {
@@ -247,33 +264,53 @@ public final class Export {
         }
     }
 
-    /** Returns the length of a text part without its end marker. */
-    private static int getTextLength(byte[] body) {
-        ByteBuffer marker = ExportEndMarker.createBuffer();
-        int length = body.length - marker.remaining();
-        if (length < 0 || !ByteBuffer.wrap(body).position(length).equals(marker)) {
-            throw new OrthantException(
-                    ErrorCode.TRANSPORT, "the response is incomplete: the text lacks its end marker");
+    /** Passes on blocks of whole lines. */
+    private static void readTextPart(SpooledBody body, Consumer<ByteBuffer> action) {
+        try (InputStream text = new EndMarkerInputStream(body.openStream())) {
+            for (byte[] start = text.readNBytes(TEXT_BLOCK_BYTES);
+                    start.length > 0;
+                    start = text.readNBytes(TEXT_BLOCK_BYTES)) {
+                ByteArrayOutputStream block = new ByteArrayOutputStream();
+                block.write(start);
+                int last = start[start.length - 1];
+                while (last != '\n' && (last = text.read()) != -1) {
+                    block.write(last);
+                }
+                action.accept(ByteBuffer.wrap(block.toByteArray()));
+            }
+        } catch (IOException e) {
+            throw new OrthantException(ErrorCode.TRANSPORT, String.valueOf(e.getMessage()), e);
         }
-        return length;
     }
 
-    private static Roaring64NavigableMap decodeBitmap(byte[] body) {
-        Roaring64NavigableMap part = new Roaring64NavigableMap();
-        try {
-            part.deserializePortable(new DataInputStream(new ByteArrayInputStream(body)));
+    /** The portable format is a count and that many buckets, so a smaller count makes a bitmap of the next buckets. */
+    private static void readBitmapPart(SpooledBody body, Consumer<Roaring64NavigableMap> action) {
+        try (DataInputStream input = new DataInputStream(body.openStream())) {
+            long remainingCount = Long.reverseBytes(input.readLong());
+            do {
+                long bucketCount = body.getByteCount() <= SpooledBody.MAX_MEMORY_BYTES
+                        ? remainingCount
+                        : Math.min(remainingCount, BUCKETS_PER_BITMAP);
+                byte[] header = ByteBuffer.allocate(Long.BYTES)
+                        .putLong(Long.reverseBytes(bucketCount))
+                        .array();
+                Roaring64NavigableMap bitmap = new Roaring64NavigableMap();
+                bitmap.deserializePortable(
+                        new DataInputStream(new SequenceInputStream(new ByteArrayInputStream(header), input)));
+                action.accept(bitmap);
+                remainingCount -= bucketCount;
+            } while (remainingCount > 0);
         } catch (EOFException e) {
             throw new OrthantException(
                     ErrorCode.TRANSPORT,
-                    "the response is incomplete: the bitmap ends after " + body.length + " bytes",
+                    "the response is incomplete: the bitmap ends after " + body.getByteCount() + " bytes",
                     e);
         } catch (IOException e) {
             throw new OrthantException(ErrorCode.INTERNAL, "the response is not a portable Roaring bitmap", e);
         }
-        return part;
     }
 
-    private static byte[] awaitPart(CompletableFuture<byte[]> body) {
+    private static SpooledBody awaitPart(CompletableFuture<SpooledBody> body) {
         try {
             return Dispatcher.await(body);
         } catch (OrthantException e) {
@@ -284,31 +321,39 @@ public final class Export {
         }
     }
 
-    private CompletableFuture<byte[]> fetchPart(ExportPlan.Part part, ExportFormat format, @Nullable String version) {
+    private CompletableFuture<SpooledBody> fetchPart(
+            ExportPlan.Part part, ExportFormat format, @Nullable String version) {
         // Planning has validated the tags against the whole cluster.
         QueryOptions query = new QueryOptions(part.fromId(), part.toId(), true, timeout);
         // A truncated bitmap fails to deserialize, so it needs no end marker.
         byte[] body = Bodies.encodeExport(expression, format, format == ExportFormat.TEXT, version, query, timeout);
         Request request = new Request(
-                "/v1/export", Request.JSON, body, timeout.multipliedBy(TRANSFER_TIMEOUT_FACTOR), RequestKind.SCAN);
-        return dispatcher.send(request, dispatcher.getEndpoints().find(part.urls()));
+                "/v1/export",
+                Request.JSON,
+                body,
+                timeout.multipliedBy(TRANSFER_TIMEOUT_FACTOR),
+                RequestKind.EXPORT_PART);
+        return dispatcher.download(request, dispatcher.getEndpoints().find(part.urls()));
     }
 
-    private final class PartIterator implements Iterator<byte[]> {
+    private final class PartIterator implements Iterator<SpooledBody>, AutoCloseable {
         private final ExportFormat format;
         private final ExportPlan fetchedPlan = plan;
         private final Iterator<ExportPlan.Part> remaining = fetchedPlan.parts().iterator();
-        private final Deque<CompletableFuture<byte[]>> window = new ArrayDeque<>();
+        private final Deque<CompletableFuture<SpooledBody>> window = new ArrayDeque<>();
 
         /** Starts small, so that hundreds of exports do not open thousands of connections at once. */
         private final AtomicInteger windowSize = new AtomicInteger(1);
 
-        /** Waits for the first part, so that an outdated plan fails before any ID is passed on. */
         PartIterator(ExportFormat format) {
             this.format = format;
-            fillWindow();
-            if (!window.isEmpty()) {
-                awaitPart(window.element());
+        }
+
+        @Override
+        public void close() {
+            for (CompletableFuture<SpooledBody> part : window) {
+                part.cancel(false);
+                part.thenAccept(SpooledBody::close);
             }
         }
 
@@ -318,7 +363,7 @@ public final class Export {
         }
 
         @Override
-        public byte[] next() {
+        public SpooledBody next() {
             fillWindow();
             return awaitPart(window.remove());
         }
@@ -326,8 +371,10 @@ public final class Export {
         private void fillWindow() {
             while (window.size() < windowSize.get() && remaining.hasNext()) {
                 long startNanos = System.nanoTime();
-                window.add(fetchPart(remaining.next(), format, fetchedPlan.version())
-                        .whenComplete((body, failure) -> resizeWindow(System.nanoTime() - startNanos)));
+                window.add(Futures.mapResult(fetchPart(remaining.next(), format, fetchedPlan.version()), body -> {
+                    resizeWindow(System.nanoTime() - startNanos);
+                    return body;
+                }));
             }
         }
 

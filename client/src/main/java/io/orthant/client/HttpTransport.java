@@ -14,7 +14,9 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -45,8 +47,9 @@ final class HttpTransport implements AutoCloseable {
     private final ClusterPin cluster;
 
     HttpTransport(ClientOptions options) {
-        interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE, Duration.ZERO);
-        bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK, BULK_HANDSHAKE_INTERVAL);
+        HostResolver resolver = new HostResolver(InetAddress::getAllByName);
+        interactivePool = new ConnectionPool(options.sslContext, SharedEventLoops.INTERACTIVE, Duration.ZERO, resolver);
+        bulkPool = new ConnectionPool(options.sslContext, SharedEventLoops.BULK, BULK_HANDSHAKE_INTERVAL, resolver);
         authorization = options.token == null ? null : "Bearer " + options.token;
         cluster = new ClusterPin(options.urls);
     }
@@ -54,6 +57,13 @@ final class HttpTransport implements AutoCloseable {
     /** Returns the body of a 200 response. */
     CompletableFuture<byte[]> send(URI url, Request request, Duration timeout) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
+        send(url, request, timeout, null, result);
+        return result;
+    }
+
+    /** Completes {@code result}, whose cancellation aborts the request. A 200 response goes to {@code spool} if there is one. */
+    void send(
+            URI url, Request request, Duration timeout, @Nullable SpooledBody spool, CompletableFuture<byte[]> result) {
         ConnectionPool pool = request.kind().isInteractive() ? interactivePool : bulkPool;
         pool.acquire(url, timeout).whenComplete((connection, failure) -> {
             if (failure != null) {
@@ -61,14 +71,14 @@ final class HttpTransport implements AutoCloseable {
                 return;
             }
             try {
-                connection.start(new Connection.Exchange(createRequest(url, request), cluster, timeout, null, result));
+                connection.start(
+                        new Connection.Exchange(createRequest(url, request), cluster, timeout, null, spool, result));
             } catch (IllegalArgumentException e) {
                 connection.getChannel().close();
                 result.completeExceptionally(
                         new OrthantException(ErrorCode.INVALID_REQUEST, "invalid target " + request.target(), e));
             }
         });
-        return result;
     }
 
     /** Posts a body of any length, and returns the response's body. {@code timeout} limits each wait for the node. */
@@ -87,22 +97,28 @@ final class HttpTransport implements AutoCloseable {
         Channel channel = connection.getChannel();
         try {
             byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
-            connection.start(new Connection.Exchange(request, cluster, null, null, result));
+            connection.start(new Connection.Exchange(request, cluster, null, null, null, result));
             // A node can answer with an error before it has read everything; the connection is then closed.
             while (chunk.length > 0 && !result.isDone()) {
                 ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
                 chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
-                if (!written.awaitUninterruptibly(timeout.toMillis())) {
+                if (!written.await(timeout.toMillis())) {
                     throw createStallFailure(url, timeout);
                 }
                 if (!written.isSuccess()) {
                     return awaitWithin(url, result, timeout);
                 }
             }
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
             channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
             return awaitWithin(url, result, timeout);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while uploading to " + url);
         } finally {
-            channel.close();
+            connection.abortConnection();
         }
     }
 
@@ -123,7 +139,7 @@ final class HttpTransport implements AutoCloseable {
         ResponseStream stream = new ResponseStream(result, request.timeout());
         Connection connection = Dispatcher.await(bulkPool.acquire(url, request.timeout()));
         try {
-            connection.start(new Connection.Exchange(createRequest(url, request), cluster, null, stream, result));
+            connection.start(new Connection.Exchange(createRequest(url, request), cluster, null, stream, null, result));
             awaitWithin(url, stream.getOpened(), request.timeout());
             return stream;
         } catch (RuntimeException e) {

@@ -93,7 +93,7 @@ final class ImportProducers {
         // On the releasing thread, a long queue of imports that fail at once would overflow the stack.
         return previous == null
                 ? CompletableFuture.completedFuture(createPermit(identity, release))
-                : previous.thenApplyAsync(isReleased -> createPermit(identity, release));
+                : previous.thenApplyAsync(isReleased -> createPermit(identity, release), Futures.EXECUTOR);
     }
 
     synchronized void releasePermit(Permit permit, boolean hasSucceeded) {

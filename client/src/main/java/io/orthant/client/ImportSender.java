@@ -12,6 +12,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -31,9 +32,19 @@ final class ImportSender {
 
     CompletableFuture<ImportResponse> importBytes(ImportParameters parameters, byte[] body) {
         CompletableFuture<Permit> permit = producers.acquirePermit(Identity.of(parameters, body));
-        return permit.thenCompose(acquired -> sendBytes(createTarget(parameters, acquired), body))
-                .whenComplete((response, failure) -> producers.releasePermit(permit.join(), failure == null))
-                .thenApply(response -> Bodies.parse(response, ImportResponse.class));
+        CompletableFuture<Void> cancellation = new CompletableFuture<>();
+        CompletableFuture<ImportResponse> imported = permit.thenCompose(acquired -> {
+                    if (cancellation.isDone()) {
+                        throw new CancellationException();
+                    }
+                    CompletableFuture<byte[]> sent = sendBytes(createTarget(parameters, acquired), body);
+                    Futures.propagateCancellation(cancellation, sent);
+                    return sent;
+                })
+                .thenApply(response -> Bodies.parse(response, ImportResponse.class))
+                .whenComplete((response, failure) -> producers.releasePermit(permit.join(), failure == null));
+        // A copy, since a stage that is cancelled skips its action.
+        return Futures.propagateCancellation(imported.copy(), cancellation);
     }
 
     ImportResponse importStream(ImportParameters parameters, InputStream body) throws IOException {

@@ -100,8 +100,9 @@ final class NodeConnections {
                 waiter != null;
                 waiter = takeWaiterOrAddIdle(connection)) {
             if (System.nanoTime() - waiter.deadlineNanos < 0) {
-                waiter.result.complete(connection);
-                return;
+                if (waiter.result.complete(connection)) {
+                    return;
+                }
             }
             // Its caller has given up, and a late write could undo a later one.
             waiter.result.completeExceptionally(timeoutFactory.get());

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +47,11 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * <p>Every failure is an {@link OrthantException}. The futures of the {@code Async} methods complete on the client's
- * threads, so their callbacks must not block.
+ * threads, so their callbacks must not block. Cancelling such a future, or interrupting a waiting thread, stops the call; the
+ * outcome of a write is then unknown.
  */
 public final class OrthantClient implements AutoCloseable {
-    /** A write attempt ends after this time, and the next one goes through another node. */
+    /** An attempt of an update or deletion ends after this time, and the next one goes through another node. */
     private static final Duration MAX_WRITE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
     /** Shared, because a range remembers a limited number of producers and a process may create many clients. */
@@ -88,8 +90,10 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<CountResponse> countAsync(String expression, QueryOptions query) {
-        return sendQuery("/v1/count", RequestKind.COUNT, query, json -> json.writeStringField("expression", expression))
-                .thenApply(Bodies::parseCount);
+        return Futures.mapResult(
+                sendQuery(
+                        "/v1/count", RequestKind.COUNT, query, json -> json.writeStringField("expression", expression)),
+                Bodies::parseCount);
     }
 
     /** Counts several expressions on the same version of each range. */
@@ -145,7 +149,7 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<UsersResponse> listUsersAsync(String expression, int limit, QueryOptions query) {
-        return fetchUserPage(expression, limit, query).thenApplyAsync(Bodies::parseIntegerUsers);
+        return Futures.mapResultAsync(fetchUserPage(expression, limit, query), Bodies::parseIntegerUsers);
     }
 
     /** As {@link #listUsers}, for string IDs. Integer IDs are returned as decimal text. */
@@ -155,8 +159,8 @@ public final class OrthantClient implements AutoCloseable {
 
     public CompletableFuture<StringUsersResponse> listStringUsersAsync(
             String expression, int limit, QueryOptions query) {
-        return fetchUserPage(expression, limit, query)
-                .thenApplyAsync(body -> Bodies.parse(body, StringUsersResponse.class));
+        return Futures.mapResultAsync(
+                fetchUserPage(expression, limit, query), body -> Bodies.parse(body, StringUsersResponse.class));
     }
 
     private CompletableFuture<byte[]> fetchUserPage(String expression, int limit, QueryOptions query) {
@@ -176,7 +180,7 @@ public final class OrthantClient implements AutoCloseable {
                 getTimeout(query),
                 planner,
                 () -> openExportStream(expression, ExportFormat.TEXT, query));
-        await(dispatcher.refreshMembers());
+        await(dispatcher.refreshMembers().copy());
         return export;
     }
 
@@ -221,19 +225,21 @@ public final class OrthantClient implements AutoCloseable {
 
     /** As {@link #update}. Concurrent calls have no defined order. */
     public CompletableFuture<Long> updateAsync(List<Update> updates) {
-        return sendWrite("/v1/updates", RequestKind.UPDATE, json -> Bodies.writeUpdates(json, updates))
-                .thenApply(Bodies::parseUpdateCount);
+        return Futures.mapResult(
+                sendWrite("/v1/updates", RequestKind.UPDATE, json -> Bodies.writeUpdates(json, updates)),
+                Bodies::parseUpdateCount);
     }
 
     /** As {@link #update}, for a caller that keeps its own producer ID and sequence, for example across restarts. */
     public CompletableFuture<Long> updateAsync(List<Update> updates, String producerId, long sequence) {
-        return sendWrite(
+        return Futures.mapResult(
+                sendWrite(
                         "/v1/updates",
                         RequestKind.UPDATE,
                         producerId,
                         sequence,
-                        json -> Bodies.writeUpdates(json, updates))
-                .thenApply(Bodies::parseUpdateCount);
+                        json -> Bodies.writeUpdates(json, updates)),
+                Bodies::parseUpdateCount);
     }
 
     public Producer createProducer() {
@@ -242,7 +248,13 @@ public final class OrthantClient implements AutoCloseable {
 
     /** Creates a producer with up to {@code laneCount} requests in flight, and as many batches waiting. */
     public Producer createProducer(int laneCount, int maxBatchPairs) {
-        return new Producer(this::updateAsync, laneCount, maxBatchPairs);
+        return new Producer(
+                new LaneSender(
+                        PRODUCER_IDS,
+                        laneCount,
+                        (lease, updates) -> updateAsync(updates, lease.producerId(), lease.sequence())),
+                laneCount,
+                maxBatchPairs);
     }
 
     /**
@@ -258,8 +270,8 @@ public final class OrthantClient implements AutoCloseable {
 
     public CompletableFuture<Long> importDataAsync(
             ImportFormat format, @Nullable String tag, boolean replace, byte[] body) {
-        return importDataAsync(new ImportParameters(format, tag, replace, false), body)
-                .thenApply(ImportResponse::updateCount);
+        return Futures.mapResult(
+                importDataAsync(new ImportParameters(format, tag, replace, false), body), ImportResponse::updateCount);
     }
 
     /** Imports a stream of any length in bounded memory. Does not close {@code body}. */
@@ -292,7 +304,7 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Long> saveTagAsync(String tag, String expression, boolean allowUnknownTags) {
-        return sendSave(tag, expression, allowUnknownTags).thenApply(CountResponse::count);
+        return Futures.mapResult(sendSave(tag, expression, allowUnknownTags), CountResponse::count);
     }
 
     /** Like {@link #saveTag}, and also returns the tags that were read as empty. */
@@ -301,12 +313,13 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     private CompletableFuture<CountResponse> sendSave(String tag, String expression, boolean allowUnknownTags) {
-        return sendWrite("/v1/tags/save", RequestKind.BULK_WRITE, json -> {
+        return Futures.mapResult(
+                sendWrite("/v1/tags/save", RequestKind.BULK_WRITE, json -> {
                     json.writeStringField("tag", tag);
                     json.writeStringField("expression", expression);
                     json.writeBooleanField("allow_unknown_tags", allowUnknownTags);
-                })
-                .thenApply(Bodies::parseCount);
+                }),
+                Bodies::parseCount);
     }
 
     public void dropTag(String tag) {
@@ -314,8 +327,9 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Void> dropTagAsync(String tag) {
-        return sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, json -> json.writeStringField("tag", tag))
-                .thenAccept(body -> {});
+        return Futures.consumeResult(
+                sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, json -> json.writeStringField("tag", tag)),
+                body -> Bodies.parse(body, DropResponse.class));
     }
 
     /** Drops all of {@code tags} or none, and returns how many existed. */
@@ -343,16 +357,18 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Void> deleteUsersAsync(List<String> userIds) {
-        return sendWrite(
+        return Futures.consumeResult(
+                sendWrite(
                         "/v1/users/delete",
                         RequestKind.BULK_WRITE,
-                        json -> Bodies.writeStrings(json, "user_ids", userIds))
-                .thenAccept(body -> {});
+                        json -> Bodies.writeStrings(json, "user_ids", userIds)),
+                Bodies::checkAcknowledgement);
     }
 
     public CompletableFuture<Void> deleteUsersAsync(long... userIds) {
-        return sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds))
-                .thenAccept(body -> {});
+        return Futures.consumeResult(
+                sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds)),
+                Bodies::checkAcknowledgement);
     }
 
     /** Deletes users, also unknown ones, and makes the cluster ignore every later add of them. */
@@ -366,21 +382,22 @@ public final class OrthantClient implements AutoCloseable {
 
     /** Lets later adds of these users apply again. It restores no tag. */
     public void unsuppressUsers(long... userIds) {
-        await(sendWrite("/v1/users/unsuppress", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds)));
+        Bodies.checkAcknowledgement(await(
+                sendWrite("/v1/users/unsuppress", RequestKind.BULK_WRITE, json -> Bodies.writeUserIds(json, userIds))));
     }
 
     public void unsuppressUsers(List<String> userIds) {
-        await(sendWrite(
+        Bodies.checkAcknowledgement(await(sendWrite(
                 "/v1/users/unsuppress",
                 RequestKind.BULK_WRITE,
-                json -> Bodies.writeStrings(json, "user_ids", userIds)));
+                json -> Bodies.writeStrings(json, "user_ids", userIds))));
     }
 
     private void sendSuppression(Bodies.FieldWriter userIds) {
-        await(sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> {
+        Bodies.checkAcknowledgement(await(sendWrite("/v1/users/delete", RequestKind.BULK_WRITE, json -> {
             userIds.writeFields(json);
             json.writeBooleanField("suppress", true);
-        }));
+        })));
     }
 
     public IdType getIdType() {
@@ -400,10 +417,9 @@ public final class OrthantClient implements AutoCloseable {
     /** Returns the Prometheus metrics of the node at {@code nodeUrl}. */
     public CompletableFuture<String> getMetricsAsync(String nodeUrl) {
         Request request = new Request("/metrics", Request.JSON, null, options.queryTimeout, RequestKind.SCAN);
-        return dispatcher
-                .getTransport()
-                .send(ClientBuilder.parseUrl(nodeUrl), request, request.timeout())
-                .thenApply(body -> new String(body, StandardCharsets.UTF_8));
+        return Futures.mapResult(
+                dispatcher.getTransport().send(ClientBuilder.parseUrl(nodeUrl), request, request.timeout()),
+                body -> new String(body, StandardCharsets.UTF_8));
     }
 
     public AdminClient getAdmin() {
@@ -416,9 +432,9 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> getAsync(String target, Class<T> responseType) {
-        return dispatcher
-                .send(new Request(target, Request.JSON, null, options.queryTimeout, RequestKind.SCAN))
-                .thenApplyAsync(body -> Bodies.parse(body, responseType));
+        return Futures.mapResultAsync(
+                dispatcher.send(new Request(target, Request.JSON, null, options.queryTimeout, RequestKind.SCAN)),
+                body -> Bodies.parse(body, responseType));
     }
 
     /** Posts {@code body} as JSON to any endpoint of the API. It is sent again only if no node has received it. */
@@ -427,8 +443,9 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> postAsync(String target, Object body, Class<T> responseType, Duration timeout) {
-        return sendCommand(target, Bodies.encodeValue(body), timeout)
-                .thenApply(response -> Bodies.parse(response, responseType));
+        return Futures.mapResult(
+                sendCommand(target, Bodies.encodeValue(body), timeout),
+                response -> Bodies.parse(response, responseType));
     }
 
     /** Returns how many extra attempts this client has sent for late requests. */
@@ -452,25 +469,42 @@ public final class OrthantClient implements AutoCloseable {
 
     private CompletableFuture<byte[]> sendWrite(String path, RequestKind kind, Bodies.FieldWriter fields) {
         ProducerIdPool.Lease lease = PRODUCER_IDS.acquire();
-        return sendWrite(path, kind, lease.producerId(), lease.sequence(), fields)
-                .whenComplete((body, failure) -> PRODUCER_IDS.release(lease));
+        CompletableFuture<byte[]> sent = sendWrite(path, kind, lease.producerId(), lease.sequence(), fields);
+        // A copy, since a stage that is cancelled skips its action.
+        return Futures.propagateCancellation(
+                sent.whenComplete((body, failure) -> PRODUCER_IDS.release(lease))
+                        .copy(),
+                sent);
     }
 
     private CompletableFuture<byte[]> sendWrite(
             String path, RequestKind kind, String producerId, long sequence, Bodies.FieldWriter fields) {
-        Duration attemptTimeout = Collections.min(List.of(options.writeTimeout, MAX_WRITE_ATTEMPT_TIMEOUT));
-        byte[] body = Bodies.encodeObject(attemptTimeout, json -> {
+        Bodies.FieldWriter allFields = json -> {
             json.writeStringField("producer_id", producerId);
             json.writeNumberField("sequence", sequence);
             fields.writeFields(json);
-        });
+        };
+        if (path.startsWith("/v1/tags/")) {
+            // A save or drop that times out starts over, so an attempt gets all the time that remains.
+            Function<Duration, byte[]> encoder = remaining -> Bodies.encodeObject(roundUpTimeout(remaining), allFields);
+            // Encoded once here, so that invalid arguments fail in the caller's thread.
+            byte[] body = encoder.apply(options.writeTimeout);
+            return dispatcher.send(new Request(path, Request.JSON, body, options.writeTimeout, kind, encoder));
+        }
+        byte[] body = Bodies.encodeObject(roundUpTimeout(Duration.ZERO), allFields);
         return dispatcher.send(new Request(path, Request.JSON, body, options.writeTimeout, kind));
+    }
+
+    /** Returns the next multiple of the attempt timeout, or the write timeout if that is shorter. */
+    private Duration roundUpTimeout(Duration timeout) {
+        Duration rounded = MAX_WRITE_ATTEMPT_TIMEOUT.multipliedBy(timeout.dividedBy(MAX_WRITE_ATTEMPT_TIMEOUT) + 1);
+        return Collections.min(List.of(options.writeTimeout, rounded));
     }
 
     private <T> CompletableFuture<T> scan(
             String path, QueryOptions query, Class<T> responseType, Bodies.FieldWriter fields) {
-        return sendQuery(path, RequestKind.SCAN, query, fields)
-                .thenApplyAsync(body -> Bodies.parse(body, responseType));
+        return Futures.mapResultAsync(
+                sendQuery(path, RequestKind.SCAN, query, fields), body -> Bodies.parse(body, responseType));
     }
 
     private CompletableFuture<byte[]> sendQuery(

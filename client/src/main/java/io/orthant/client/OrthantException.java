@@ -44,6 +44,20 @@ public final class OrthantException extends RuntimeException {
                 : new OrthantException(ErrorCode.INTERNAL, current.toString(), current);
     }
 
+    /**
+     * Converts the failure of one request to that of a write of several requests, where "nothing was applied" and "durable
+     * outside the failed ranges" do not hold.
+     *
+     * @param progress describes what the other requests have applied
+     */
+    public OrthantException toPartialWriteFailure(String progress) {
+        return new OrthantException(
+                code == ErrorCode.OVERLOADED ? ErrorCode.TIMEOUT : code,
+                "the write is incomplete: " + progress + ". One of its requests failed with " + getMessage(),
+                List.of(new FailedRange(0, null, FailedRange.Outcome.UNKNOWN)),
+                this);
+    }
+
     public ErrorCode getCode() {
         return code;
     }
@@ -52,7 +66,7 @@ public final class OrthantException extends RuntimeException {
         return detail;
     }
 
-    /** Returns the intervals that failed; empty unless the code is {@code range_unavailable} or {@code timeout}. */
+    /** Returns the intervals that failed; usually empty unless the code is {@code range_unavailable} or {@code timeout}. */
     public List<FailedRange> getFailedRanges() {
         return failedRanges;
     }

@@ -9,7 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Batches a stream of updates. Updates of one user apply in the order of the calls, and each takes effect at most once.
  * A call blocks while the cluster is behind. Updates are durable when {@link #flush} returns.
  *
- * <p>If a batch still fails after the client's write timeout, every later call throws that failure. Create a new
- * producer and repeat the updates since the last flush. Thread-safe.
+ * <p>If a batch still fails after the client's write timeout, or a waiting caller is interrupted, the producer stops. Once its
+ * requests have ended, every call throws that failure. Create a new producer and repeat the updates since the last flush.
+ * Thread-safe.
  */
 public final class Producer implements AutoCloseable {
     /** At 20 ms per request, four lanes carry 10 million pairs/s. */
@@ -32,13 +34,25 @@ public final class Producer implements AutoCloseable {
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
     private static final Pattern INVALID_TEXT_PART = Pattern.compile("[\\p{Cc}\\p{Cs}]|^\\p{Z}|\\p{Z}$");
 
-    private final Function<List<Update>, CompletableFuture<?>> sender;
+    interface Sender {
+        /** The result completes when the request has ended. The completion of {@code cancellation} ends it early. */
+        CompletableFuture<?> sendBatch(int laneIndex, List<Update> updates, CompletableFuture<?> cancellation);
+
+        /** Called after the last batch has ended. */
+        default void releaseProducerIds(boolean hasFailed) {}
+    }
+
+    private final Sender sender;
     private final int maxBatchPairs;
     private final Lane[] lanes;
-    private volatile @Nullable OrthantException failure;
+    private final AtomicReference<@Nullable OrthantException> failure = new AtomicReference<>();
+
+    /** Fails with {@code failure} once no request is in flight. An earlier report would let one overtake the replacement. */
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
     private volatile boolean isClosed;
 
-    Producer(Function<List<Update>, CompletableFuture<?>> sender, int laneCount, int maxBatchPairs) {
+    Producer(Sender sender, int laneCount, int maxBatchPairs) {
         if (laneCount < 1 || maxBatchPairs < 1) {
             throw new IllegalArgumentException(
                     "laneCount and maxBatchPairs must be positive, but are " + laneCount + " and " + maxBatchPairs);
@@ -46,7 +60,7 @@ public final class Producer implements AutoCloseable {
         this.sender = sender;
         this.maxBatchPairs = maxBatchPairs;
         lanes = new Lane[laneCount];
-        Arrays.setAll(lanes, index -> new Lane());
+        Arrays.setAll(lanes, Lane::new);
     }
 
     public void add(String tag, long userId) {
@@ -78,11 +92,20 @@ public final class Producer implements AutoCloseable {
 
     /** Waits until every earlier update is durable. */
     public void flush() {
-        Dispatcher.await(flushAsync());
+        try {
+            flushAsync().get();
+        } catch (ExecutionException e) {
+            throw awaitTermination();
+        } catch (InterruptedException e) {
+            throw abortProducer(e);
+        }
     }
 
     /** Returns a future that completes when every earlier update is durable. */
     public CompletableFuture<Void> flushAsync() {
+        if (failure.get() != null) {
+            return termination.copy();
+        }
         return CompletableFuture.allOf(
                 Arrays.stream(lanes).map(Lane::getCompletion).toArray(CompletableFuture<?>[]::new));
     }
@@ -92,6 +115,36 @@ public final class Producer implements AutoCloseable {
     public void close() {
         isClosed = true;
         flush();
+        sender.releaseProducerIds(false);
+    }
+
+    /** Starts no further request. Those in flight continue, since a node applies a request whose connection was closed. */
+    private void stopProducer(OrthantException cause) {
+        OrthantException reported = cause.toPartialWriteFailure(
+                "the producer has stopped, and any update since the last flush may be missing");
+        if (failure.compareAndSet(null, reported)) {
+            CompletableFuture.allOf(Arrays.stream(lanes).map(Lane::stopLane).toArray(CompletableFuture<?>[]::new))
+                    .thenRun(() -> {
+                        sender.releaseProducerIds(true);
+                        termination.completeExceptionally(reported);
+                        Arrays.stream(lanes).forEach(lane -> lane.failBatches(reported));
+                    });
+        }
+    }
+
+    private OrthantException abortProducer(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        stopProducer(new OrthantException(ErrorCode.INTERNAL, "interrupted while waiting for the cluster", cause));
+        Arrays.stream(lanes).forEach(lane -> lane.cancellation.complete(null));
+        return awaitTermination();
+    }
+
+    /** Returns the failure with the caller's stack trace. */
+    private OrthantException awaitTermination() {
+        OrthantException cause = termination
+                .handle((ignored, thrown) -> OrthantException.from(thrown))
+                .join();
+        return new OrthantException(cause.getCode(), cause.getDetail(), cause.getFailedRanges(), cause);
     }
 
     private void send(Update.Op op, String tag, long userId) {
@@ -138,26 +191,46 @@ public final class Producer implements AutoCloseable {
 
     /** One request in flight, and the batch that fills meanwhile. An idle lane sends at once, so there is no timer. */
     private final class Lane {
+        private final int index;
         private Batch filling = new Batch();
         private CompletableFuture<Void> lastSent = CompletableFuture.completedFuture(null);
+
+        /** Completes normally when the latest request has ended, with any outcome. */
+        private CompletableFuture<Void> requestEnd = CompletableFuture.completedFuture(null);
+
+        private volatile CompletableFuture<Void> cancellation = new CompletableFuture<>();
         private boolean isSending;
 
+        Lane(int index) {
+            this.index = index;
+        }
+
         void append(Update.Op op, String tag, long userId, @Nullable String stringId) {
-            synchronized (this) {
-                awaitSpace();
-                OrthantException earlier = failure;
-                if (earlier != null) {
-                    throw new OrthantException(
-                            earlier.getCode(), earlier.getDetail(), earlier.getFailedRanges(), earlier);
+            boolean hasFailed;
+            try {
+                synchronized (this) {
+                    while (filling.pairCount >= maxBatchPairs && failure.get() == null) {
+                        wait();
+                    }
+                    hasFailed = failure.get() != null;
+                    if (!hasFailed) {
+                        if (isClosed) {
+                            throw new IllegalStateException("the producer is closed");
+                        }
+                        filling.append(op, tag, userId, stringId);
+                        if (isSending) {
+                            return;
+                        }
+                        isSending = true;
+                    }
                 }
-                if (isClosed) {
-                    throw new IllegalStateException("the producer is closed");
+                if (hasFailed) {
+                    termination.get();
                 }
-                filling.append(op, tag, userId, stringId);
-                if (isSending) {
-                    return;
-                }
-                isSending = true;
+            } catch (ExecutionException e) {
+                throw awaitTermination();
+            } catch (InterruptedException e) {
+                throw abortProducer(e);
             }
             sendNextBatch();
         }
@@ -166,43 +239,51 @@ public final class Producer implements AutoCloseable {
             return filling.pairCount > 0 ? filling.completion : lastSent;
         }
 
-        private void awaitSpace() {
-            try {
-                while (filling.pairCount >= maxBatchPairs && failure == null) {
-                    wait();
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new OrthantException(ErrorCode.INTERNAL, "interrupted while waiting for buffer space", e);
+        /** Wakes the blocked callers, and returns the end of the lane's last request. */
+        synchronized CompletableFuture<Void> stopLane() {
+            notifyAll();
+            return requestEnd;
+        }
+
+        void failBatches(OrthantException cause) {
+            List<CompletableFuture<Void>> completions;
+            synchronized (this) {
+                completions = List.of(lastSent, filling.completion);
             }
+            completions.forEach(completion -> completion.completeExceptionally(cause));
         }
 
         private void sendNextBatch() {
             Batch batch;
+            CompletableFuture<Void> end = new CompletableFuture<>();
+            CompletableFuture<Void> requestCancellation = new CompletableFuture<>();
             synchronized (this) {
-                isSending = filling.pairCount > 0;
+                isSending = filling.pairCount > 0 && failure.get() == null;
                 if (!isSending) {
                     return;
                 }
                 batch = filling;
                 filling = new Batch();
                 lastSent = batch.completion;
+                requestEnd = end;
+                cancellation = requestCancellation;
                 notifyAll();
             }
-            OrthantException earlier = failure;
-            CompletableFuture<?> sent = earlier != null
-                    ? CompletableFuture.failedFuture(earlier)
-                    : CompletableFuture.completedFuture(batch.toUpdates()).thenCompose(sender::apply);
-            // Asynchronous, so that encoding the next batch does not delay the responses of other requests.
-            sent.whenCompleteAsync((response, cause) -> {
-                if (cause == null) {
-                    batch.completion.complete(null);
-                } else {
-                    failure = OrthantException.from(cause);
-                    batch.completion.completeExceptionally(cause);
-                }
-                sendNextBatch();
-            });
+            CompletableFuture.completedFuture(batch)
+                    .thenCompose(sent -> sender.sendBatch(index, sent.toUpdates(), requestCancellation))
+                    // Asynchronous, so that encoding the next batch does not delay the responses of other requests.
+                    .whenCompleteAsync(
+                            (response, cause) -> {
+                                if (cause != null) {
+                                    stopProducer(OrthantException.from(cause));
+                                }
+                                end.complete(null);
+                                sendNextBatch();
+                                if (cause == null) {
+                                    batch.completion.complete(null);
+                                }
+                            },
+                            Futures.EXECUTOR);
         }
     }
 

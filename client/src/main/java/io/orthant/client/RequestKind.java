@@ -8,6 +8,8 @@ enum RequestKind {
     COUNT(50, 15),
     /** Metadata and queries over many tags or IDs, whose latency varies too much for an early hedge. */
     SCAN(1_000, 250),
+    /** One range of an export. Its response is spooled, and it is late only while no bytes arrive. */
+    EXPORT_PART(1_000, 250),
     /** A write with a producer ID and a sequence, whose duplicates the ranges discard. A hedge costs log space. */
     UPDATE(500, 200),
     /** A save, drop or delete. It is deduplicated like an update, but can take seconds. */
@@ -32,6 +34,6 @@ enum RequestKind {
     }
 
     boolean isQuery() {
-        return this == COUNT || this == SCAN;
+        return this == COUNT || this == SCAN || this == EXPORT_PART;
     }
 }

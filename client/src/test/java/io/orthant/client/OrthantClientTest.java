@@ -3,7 +3,6 @@ package io.orthant.client;
 import static io.orthant.client.StubNode.respond;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orthant.client.api.CountResponse;
@@ -21,7 +20,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +31,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 @Timeout(60)
-class OrthantClientTest {
+class OrthantClientTest extends StubNodeFixture {
     private static final StubNode.Handler COUNT = respond(200, "{\"count\": 7}");
     private static final StubNode.Handler UPDATED = respond(200, "{\"update_count\": 1}");
     private static final StubNode.Handler OVERLOADED = respond(429, "{\"code\": \"overloaded\"}");
@@ -49,15 +45,6 @@ class OrthantClientTest {
             {"code": "range_unavailable", "detail": "no majority",
              "failed_ranges": [{"from_id": 65536, "to_id": null, "outcome": "rejected"}]}""");
     private static final List<Update> UPDATES = List.of(Update.add("a", 1));
-
-    private final List<AutoCloseable> resources = new ArrayList<>();
-
-    @AfterEach
-    void closeResources() throws Exception {
-        for (AutoCloseable resource : resources) {
-            resource.close();
-        }
-    }
 
     @Test
     void fallsBackToOneStreamIfEveryPlanIsOutdated() throws IOException {
@@ -491,26 +478,5 @@ class OrthantClientTest {
     void refusesInvalidSettingsWithoutPrintingTheToken() {
         assertThatThrownBy(() -> OrthantClient.connect("localhost:7700")).hasMessageContaining("http://HOST:PORT");
         assertThatThrownBy(() -> OrthantClient.builder().token("secret\n")).hasMessageNotContaining("secret");
-    }
-
-    private StubNode startNode(StubNode.Handler handler) throws IOException {
-        StubNode node = new StubNode(handler);
-        resources.add(node);
-        return node;
-    }
-
-    private OrthantClient connect(StubNode... nodes) {
-        return connect(OrthantClient.builder().queryTimeout(Duration.ofSeconds(20)), nodes);
-    }
-
-    private OrthantClient connect(ClientBuilder builder, StubNode... nodes) {
-        OrthantClient client =
-                builder.urls(Stream.of(nodes).map(StubNode::getUrl).toList()).build();
-        resources.add(client);
-        return client;
-    }
-
-    private static OrthantException catchFailure(Runnable action) {
-        return catchThrowableOfType(OrthantException.class, action::run);
     }
 }

@@ -20,7 +20,8 @@ class ProducerTest {
     void keepsTheOrderOfNamesThatDifferInANoBreakSpace() {
         Set<String> applied = ConcurrentHashMap.newKeySet();
         CompletableFuture<Void> firstResponse = new CompletableFuture<>();
-        try (Producer producer = new Producer(updates -> firstResponse.thenRun(() -> apply(updates, applied)), 1, 50)) {
+        try (Producer producer = new Producer(
+                (laneIndex, updates, cancellation) -> firstResponse.thenRun(() -> apply(updates, applied)), 1, 50)) {
             producer.add("first", 1);
             producer.add("a b", 1);
             producer.remove("a\u00a0b", 1);
@@ -37,8 +38,10 @@ class ProducerTest {
         List<String> spellings = List.of("caf\u00e9", "cafe\u0301", "b");
         SplittableRandom random = new SplittableRandom(1);
 
-        try (Producer producer =
-                new Producer(updates -> CompletableFuture.runAsync(() -> apply(updates, applied)), 3, 50)) {
+        try (Producer producer = new Producer(
+                (laneIndex, updates, cancellation) -> CompletableFuture.runAsync(() -> apply(updates, applied)),
+                3,
+                50)) {
             for (int index = 0; index < 20_000; index++) {
                 String tag = spellings.get(random.nextInt(spellings.size()));
                 long userId = random.nextLong(20) << 15;
@@ -65,7 +68,7 @@ class ProducerTest {
         CompletableFuture<Void> response = new CompletableFuture<>();
         AtomicInteger requestCount = new AtomicInteger();
         Producer producer = new Producer(
-                updates -> {
+                (laneIndex, updates, cancellation) -> {
                     requestCount.incrementAndGet();
                     return response;
                 },
@@ -95,8 +98,10 @@ class ProducerTest {
     @Test
     void refusesAnInvalidPairAndKeepsTheOthers() {
         Set<String> applied = ConcurrentHashMap.newKeySet();
-        try (Producer producer =
-                new Producer(updates -> CompletableFuture.runAsync(() -> apply(updates, applied)), 1, 10)) {
+        try (Producer producer = new Producer(
+                (laneIndex, updates, cancellation) -> CompletableFuture.runAsync(() -> apply(updates, applied)),
+                1,
+                10)) {
             producer.add("a", 1);
             assertThatThrownBy(() -> producer.add("a", -1)).isInstanceOf(IllegalArgumentException.class);
             assertThatThrownBy(() -> producer.add("", 1)).isInstanceOf(IllegalArgumentException.class);

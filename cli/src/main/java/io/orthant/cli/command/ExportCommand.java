@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -55,7 +56,9 @@ public final class ExportCommand implements Callable<Integer> {
         }
         try (OrthantClient client = connection.connect()) {
             Export export = client.export(expression, query.toOptions());
-            QueryArguments.reportEmptyTags(export.getUnverifiedTags(), export.getUnknownTags());
+            List<String> unverifiedTags = export.getUnverifiedTags();
+            List<String> unknownTags = export.getUnknownTags();
+            QueryArguments.reportEmptyTags(unverifiedTags, unknownTags);
             if (file == null || Set.of("-", "/dev/stdout").contains(file.toString())) {
                 export.writeTo(Terminal.openOutput(), format);
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {
@@ -66,6 +69,10 @@ public final class ExportCommand implements Callable<Integer> {
             } else {
                 long idCount = writeAtomically(export, Files.exists(file) ? file.toRealPath() : file.toAbsolutePath());
                 System.err.println("Exported " + Terminal.formatNumber(idCount) + " IDs to " + file);
+            }
+            // An export that has started again has another plan, which may lack a tag that was dropped meanwhile.
+            if (!unverifiedTags.equals(export.getUnverifiedTags()) || !unknownTags.equals(export.getUnknownTags())) {
+                QueryArguments.reportEmptyTags(export.getUnverifiedTags(), export.getUnknownTags());
             }
         }
         return 0;

@@ -5,6 +5,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.cli.importing.Source;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
 import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.ingest.InvalidImportException;
 import java.io.EOFException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
@@ -53,8 +55,22 @@ final class UserIdArguments {
             if (file != null) {
                 readUserIds(file, reader, scheme, parts::add);
             }
-            parts.forEach(part -> sendPart(scheme, part, texts -> sender.accept(client, texts)));
-            return parts.stream().mapToLong(IdSet::getCardinality).sum();
+            long idCount = parts.stream().mapToLong(IdSet::getCardinality).sum();
+            AtomicLong sentCount = new AtomicLong();
+            parts.forEach(part -> sendPart(scheme, part, texts -> {
+                try {
+                    sender.accept(client, texts);
+                } catch (OrthantException e) {
+                    boolean isAccurate = texts.size() == idCount
+                            || (sentCount.get() == 0 && e.getFailedRanges().isEmpty());
+                    throw isAccurate
+                            ? e
+                            : e.toPartialWriteFailure("only " + sentCount + " of " + idCount
+                                    + " IDs are confirmed, so repeat the command");
+                }
+                sentCount.addAndGet(texts.size());
+            }));
+            return idCount;
         }
     }
 

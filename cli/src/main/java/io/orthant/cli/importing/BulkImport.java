@@ -305,7 +305,12 @@ public final class BulkImport {
             } catch (OrthantException e) {
                 if (!e.getCode().isRetryable() || !isRepeatable || attempt == MAX_ATTEMPTS) {
                     String detail = correctEffect(e.getDetail(), mayHaveApplied);
-                    throw new OrthantException(e.getCode(), location + ": " + detail, e.getFailedRanges(), e);
+                    OrthantException failure =
+                            new OrthantException(e.getCode(), location + ": " + detail, e.getFailedRanges(), e);
+                    throw uploads.size() > 1 && !e.getFailedRanges().isEmpty()
+                            ? failure.toPartialWriteFailure(
+                                    "other inputs may not have been sent, so repeat the command")
+                            : failure;
                 }
                 mayHaveApplied |= e.getCode() != ErrorCode.OVERLOADED;
                 if (e.getCode() == ErrorCode.OVERLOADED) {

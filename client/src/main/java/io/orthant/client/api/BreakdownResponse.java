@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The size of an audience and its users per tag, largest first, ties by name. */
 public record BreakdownResponse(
-        long count,
-        List<TagCount> tags,
+        @Required long count,
+        @Required List<TagCount> tags,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags) {}

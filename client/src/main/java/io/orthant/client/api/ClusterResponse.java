@@ -1,4 +1,4 @@
 package io.orthant.client.api;
 
 /** The identity of a cluster, which is new after each founding, and so also after a restore. */
-public record ClusterResponse(String clusterId, IdType idType) {}
+public record ClusterResponse(@Required String clusterId, IdType idType) {}

@@ -10,6 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param unknownTags tags that were read as empty because the request allows unknown tags
  */
 public record CountResponse(
-        long count,
+        @Required long count,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags) {}

@@ -5,6 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts of several expressions, all from the same version of each range. */
 public record CountsResponse(
-        long[] counts,
+        @Required long[] counts,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags) {}

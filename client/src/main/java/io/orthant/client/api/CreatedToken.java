@@ -1,4 +1,4 @@
 package io.orthant.client.api;
 
 /** A new API token, which cannot be shown again. */
-public record CreatedToken(String token) {}
+public record CreatedToken(@Required String token) {}

@@ -1,4 +1,4 @@
 package io.orthant.client.api;
 
 /** The number of tags that a drop has deleted. */
-public record DropResponse(int droppedCount) {}
+public record DropResponse(@Required int droppedCount) {}

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param version names the saves, replaces and drops that the plan includes; each part must match it
  */
 public record ExportPlan(
-        long count,
-        List<Part> parts,
+        @Required long count,
+        @Required List<Part> parts,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags,
         @Nullable String version,

@@ -11,7 +11,7 @@ import java.util.Objects;
  * @param ignoredColumns the names of a table's columns that had no effect, as its header spells them
  */
 public record ImportResponse(
-        long updateCount,
+        @Required long updateCount,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoredColumns) {
     public ImportResponse {
         ignoredColumns = Objects.requireNonNullElse(ignoredColumns, List.of());

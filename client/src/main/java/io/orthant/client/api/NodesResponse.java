@@ -3,4 +3,4 @@ package io.orthant.client.api;
 import java.util.List;
 
 /** All members of the cluster. */
-public record NodesResponse(List<NodeInfo> nodes) {}
+public record NodesResponse(@Required List<NodeInfo> nodes) {}

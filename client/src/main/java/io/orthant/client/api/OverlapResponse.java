@@ -5,6 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairwise intersections: {@code counts[i][j]} users match both expression i and expression j. */
 public record OverlapResponse(
-        long[][] counts,
+        @Required long[][] counts,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags) {}

@@ -3,4 +3,4 @@ package io.orthant.client.api;
 import java.util.List;
 
 /** All ranges, in ID order. */
-public record RangesResponse(List<RangeInfo> ranges) {}
+public record RangesResponse(@Required List<RangeInfo> ranges) {}

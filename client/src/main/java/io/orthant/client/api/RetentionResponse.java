@@ -3,4 +3,4 @@ package io.orthant.client.api;
 import java.util.List;
 
 /** The retention rules, sorted by prefix. */
-public record RetentionResponse(List<RetentionRule> rules) {}
+public record RetentionResponse(@Required List<RetentionRule> rules) {}

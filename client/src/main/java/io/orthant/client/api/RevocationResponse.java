@@ -3,4 +3,4 @@ package io.orthant.client.api;
 import java.util.List;
 
 /** The result of a revocation; {@code pendingNodeIds} are the nodes that have not stored it yet. */
-public record RevocationResponse(List<String> pendingNodeIds) {}
+public record RevocationResponse(@Required List<String> pendingNodeIds) {}

@@ -3,4 +3,4 @@ package io.orthant.client.api;
 import java.util.List;
 
 /** Whether every range keeps a majority if a node stops now, and otherwise why not. */
-public record StopSafety(boolean safe, List<String> reasons) {}
+public record StopSafety(@Required boolean safe, List<String> reasons) {}

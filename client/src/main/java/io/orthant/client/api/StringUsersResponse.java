@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One page of string IDs by ascending position. The position {@code nextId} starts the next page, and is null on the last. */
 public record StringUsersResponse(
-        List<String> userIds,
+        @Required List<String> userIds,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long nextId,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags) {}

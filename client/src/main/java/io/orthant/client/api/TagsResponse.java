@@ -6,5 +6,5 @@ import org.jspecify.annotations.Nullable;
 
 /** One page of tags by name. {@code nextTag} starts the next page, and is null on the last. */
 public record TagsResponse(
-        List<TagCount> tags,
+        @Required List<TagCount> tags,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String nextTag) {}

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One page of ascending user IDs. {@code nextId} starts the next page, and is null on the last. */
 public record UsersResponse(
-        long[] userIds,
+        @Required long[] userIds,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long nextId,
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags) {}

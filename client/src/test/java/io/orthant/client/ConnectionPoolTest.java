@@ -1,0 +1,44 @@
+package io.orthant.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ConnectionPoolTest extends StubNodeFixture {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    @Test
+    void connectsToOtherNodesDuringASlowLookup() throws Exception {
+        CompletableFuture<Void> lookupEnd = new CompletableFuture<>();
+        HostResolver resolver = new HostResolver(host -> {
+            if (host.equals("slow.invalid")) {
+                lookupEnd.join();
+                throw new UnknownHostException(host);
+            }
+            return new InetAddress[] {InetAddress.getLoopbackAddress()};
+        });
+        URI healthyUrl = URI.create(startNode(StubNode.PAUSED).getUrl().replace("127.0.0.1", "healthy.invalid"));
+        try (ConnectionPool pool = new ConnectionPool(null, SharedEventLoops.INTERACTIVE, Duration.ZERO, resolver)) {
+            List<CompletableFuture<Connection>> waiting = IntStream.range(0, 8)
+                    .mapToObj(index -> pool.acquire(URI.create("http://slow.invalid"), TIMEOUT))
+                    .toList();
+
+            assertThat(pool.acquire(healthyUrl, TIMEOUT).get().getChannel().isActive())
+                    .isTrue();
+
+            lookupEnd.complete(null);
+            assertThat(waiting)
+                    .allMatch(connection ->
+                            HttpTransport.isConnectFailure(catchFailure(() -> Dispatcher.await(connection))));
+        }
+    }
+}
