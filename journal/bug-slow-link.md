@@ -31,8 +31,7 @@ could vanish. The sender now remembers which files it offered to whom. This came
 ## Cost and what remains
 
 The update commits in 5 s without an election, and the rebuild takes 4 s. Other writes between the same nodes still wait behind the entry, for up to 3.2 s in that run.
-A peer that is sent over 2.5 MB/s gets the extra frames on any link. A range's log is still kept for a transfer only up to a sixteenth of the heap, so a
-follower needs another snapshot if more is written meanwhile; that was not reproduced.
+A peer that is sent over 2.5 MB/s gets the extra frames on any link.
 
 ## Tests
 

@@ -50,6 +50,10 @@ final class Checkpointer {
         nextAttemptNanos = nextCompactionNanos;
     }
 
+    LogHolds getLogHolds() {
+        return memory.getLogHolds();
+    }
+
     /** Asks for an image of the replica's current state: a right half's first, or one to send as a snapshot. */
     void requestCheckpoint(Replica replica) {
         if (!running.contains(replica) && requested.add(replica)) {
@@ -121,6 +125,7 @@ final class Checkpointer {
     }
 
     private void trimLogs() {
+        memory.getLogHolds().updateHolds(host, environment.loop().getNanoTime());
         long dirtyBytes = 0;
         long retainedBytes = 0;
         long stalledBytes = 0;
@@ -141,17 +146,19 @@ final class Checkpointer {
         memory.getProducerBudget().updateUsage(environment, producerTables);
         host.getStore().setImageBytes(imageBytes);
         while (retainedBytes > memory.getRetentionLimit()) {
-            Replica largest =
-                    Collections.max(host.getReplicas(), Comparator.comparingLong(Checkpointer::getRetainedBytes));
+            Replica largest = Collections.max(host.getReplicas(), Comparator.comparingLong(this::getRetainedBytes));
             retainedBytes -= getRetainedBytes(largest);
-            largest.getRaft().getLog().trimPrefix(largest.getPersistence().getImageIndex());
+            largest.getRaft().getLog().trimPrefix(getTrimLimit(largest));
         }
     }
 
-    private static long getRetainedBytes(Replica replica) {
-        return replica.getRaft()
-                .getLog()
-                .getBytesBetween(0, replica.getPersistence().getImageIndex());
+    private long getRetainedBytes(Replica replica) {
+        return replica.getRaft().getLog().getBytesBetween(0, getTrimLimit(replica));
+    }
+
+    private long getTrimLimit(Replica replica) {
+        return Math.min(
+                replica.getPersistence().getImageIndex(), memory.getLogHolds().getTrimLimit(replica.getRangeId()));
     }
 
     /** One checkpoint at a time spreads the cost of a log rotation. */

@@ -21,6 +21,7 @@ final class MemoryBudget {
     private final ProducerBudget producerBudget;
     private final TagBudget tagBudget;
     private final DeltaBudget deltaBudget;
+    private final LogHolds logHolds;
     private final LimitExchange limitExchange = new LimitExchange(this);
     private long usedBytes;
     private long stalledBytes;
@@ -31,6 +32,7 @@ final class MemoryBudget {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
         producerBudget = new ProducerBudget(heapBytes);
         tagBudget = new TagBudget(heapBytes);
+        logHolds = new LogHolds(this.heapBytes / 6);
         deltaBudget = new DeltaBudget(this.heapBytes / 6);
     }
 
@@ -59,6 +61,10 @@ final class MemoryBudget {
 
     TagBudget getTagBudget() {
         return tagBudget;
+    }
+
+    LogHolds getLogHolds() {
+        return logHolds;
     }
 
     LimitExchange getLimitExchange() {

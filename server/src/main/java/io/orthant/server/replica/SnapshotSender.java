@@ -42,6 +42,7 @@ final class SnapshotSender {
     /** The pinned files of the images that one recipient was offered. */
     private static final class OfferedFiles {
         final Set<String> names = new HashSet<>();
+        long imageIndex;
         long transferEndNanos;
 
         OfferedFiles(long nowNanos) {
@@ -137,7 +138,7 @@ final class SnapshotSender {
             sendChunk(nodeId, request, null);
             return;
         }
-        recordTransfer(nodeId, request.fileName());
+        recordTransfer(nodeId, request);
         pin.file().retain();
         // The receiver's budget paces the requests. The leader's is the smallest of its group, and would bound the
         // repair.
@@ -148,13 +149,21 @@ final class SnapshotSender {
     }
 
     /** The receiver fetches the files one after another, so a request keeps the others that it was offered with them pinned too. */
-    private void recordTransfer(String nodeId, String fileName) {
+    private void recordTransfer(String nodeId, ChunkRequest request) {
         long nowNanos = environment.loop().getNanoTime();
         offeredFiles.forEach((recipient, offered) -> {
-            if (recipient.member().nodeId().equals(nodeId) && offered.names.contains(fileName)) {
+            if (recipient.member().nodeId().equals(nodeId) && offered.names.contains(request.fileName())) {
                 offered.names.forEach(name -> pins.computeIfPresent(name, (_, pin) -> new Pin(pin.file(), nowNanos)));
                 offered.transferEndNanos = nowNanos + TRANSFER_TIMEOUT_NANOS;
                 getPacer(nodeId).recordTransfer(recipient.rangeId(), nowNanos);
+                checkpointer
+                        .getLogHolds()
+                        .recordChunkRequest(
+                                recipient.rangeId(),
+                                recipient.member().replicaId(),
+                                request.transferId(),
+                                offered.imageIndex,
+                                nowNanos);
             }
         });
     }
@@ -190,6 +199,7 @@ final class SnapshotSender {
             return;
         }
         offerNanos.put(recipient, nowNanos);
+        offered.imageIndex = image.index();
         for (SegmentFile file : replica.getPersistence().getFiles()) {
             offered.names.add(file.getName());
             if (pins.put(file.getName(), new Pin(file, nowNanos)) == null) {

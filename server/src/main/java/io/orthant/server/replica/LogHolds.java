@@ -1,0 +1,100 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Leader;
+import io.orthant.raft.RaftLog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps the entries after the image that a member is fetching, without which it would need another snapshot. If they outgrow
+ * their limit, a first transfer loses them. A repeated one keeps them and its range refuses updates, so that the rebuild ends.
+ */
+final class LogHolds {
+    /** After the last chunk, the member loads its files and receives the entries. */
+    private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A member that has failed delays updates for at most this long. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Recipient(long rangeId, int replicaId) {}
+
+    private static final class Hold {
+        final long transferId;
+        final long imageIndex;
+        final boolean isRepeated;
+        long requestNanos;
+
+        Hold(long transferId, long imageIndex, boolean isRepeated) {
+            this.transferId = transferId;
+            this.imageIndex = imageIndex;
+            this.isRepeated = isRepeated;
+        }
+    }
+
+    private final long limitBytes;
+    private final Map<Recipient, Hold> holds = new LinkedHashMap<>();
+    private final Map<Long, Long> heldIndexesByRangeId = new HashMap<>();
+    private final Set<Long> throttledRangeIds = new HashSet<>();
+
+    LogHolds(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** @param imageIndex that of the last offer to the member */
+    void recordChunkRequest(long rangeId, int replicaId, long transferId, long imageIndex, long nowNanos) {
+        Hold current = holds.compute(
+                new Recipient(rangeId, replicaId),
+                (_, hold) -> hold != null && hold.transferId == transferId
+                        ? hold
+                        : new Hold(transferId, imageIndex, hold != null));
+        current.requestNanos = nowNanos;
+    }
+
+    /** Returns the index through which the range's log may be trimmed. */
+    long getTrimLimit(long rangeId) {
+        return heldIndexesByRangeId.getOrDefault(rangeId, Long.MAX_VALUE);
+    }
+
+    boolean isThrottled(long rangeId) {
+        return throttledRangeIds.contains(rangeId);
+    }
+
+    void updateHolds(ReplicaRegistry host, long nowNanos) {
+        heldIndexesByRangeId.clear();
+        throttledRangeIds.clear();
+        long heldBytes = 0;
+        for (Recipient recipient : holds.keySet().toArray(Recipient[]::new)) {
+            Hold hold = holds.get(recipient);
+            Replica replica = host.findReplica(recipient.rangeId());
+            Leader leader = replica == null ? null : replica.getRaft().getLeaderRole();
+            if (hold == null
+                    || replica == null
+                    || leader == null
+                    || nowNanos - hold.requestNanos > EXPIRY_NANOS
+                    || leader.hasCommitted(
+                            recipient.replicaId(), replica.getPersistence().getImageIndex())) {
+                holds.remove(recipient);
+                continue;
+            }
+            RaftLog log = replica.getRaft().getLog();
+            if (log.getBaseIndex() > hold.imageIndex) {
+                continue;
+            }
+            long byteCount = log.getBytesBetween(hold.imageIndex, log.getLastIndex());
+            boolean isOverLimit = heldBytes + byteCount > limitBytes;
+            boolean isProgressing =
+                    nowNanos - hold.requestNanos < SILENCE_NANOS || leader.isLive(recipient.replicaId());
+            if (!isOverLimit || (hold.isRepeated && isProgressing)) {
+                heldBytes += byteCount;
+                heldIndexesByRangeId.merge(recipient.rangeId(), hold.imageIndex, Math::min);
+                if (isOverLimit) {
+                    throttledRangeIds.add(recipient.rangeId());
+                }
+            }
+        }
+    }
+}
