@@ -15,14 +15,17 @@ entries after the image were gone when the image had arrived.
 
 `LogHolds` keeps the entries after an image from its first chunk request until the member has caught up, within a further sixth of the heap. No fixed size is always enough, since
 the need is the write rate times the duration of the transfer. So a first transfer that outgrows it loses its entries as before, and during a repeated one the range refuses updates instead.
-That ends 1 s after the member falls silent, and at the latest 30 s after its last chunk.
+That ends 1 s after the member falls silent, and at the latest 30 s after its transfer.
+
+That passed in simulated time and failed on busy real processes, most likely because a receiver is silent for seconds while it fsyncs and loads its files. It now sends a request without
+an offset twice a second meanwhile, and a silent member's entries stay until they take half as much again.
 
 Refusing from the first transfer on would stall updates in every move beside an import, although the next attempt often falls in a pause. Reading old entries from the log on disk would need no refusal,
 but that log has no index and keeps only four files.
 
 ## Cost
 
-Up to a sixth of the heap on a leader during transfers. In the case above, updates and deletions of that range wait, or get 429, for the rest of the second transfer: its third replica comes before
+Up to a quarter of the heap on a leader during transfers. In the case above, updates and deletions of that range wait, or get 429, for the rest of the second transfer: its third replica comes before
 their availability. A change of the leader starts the count of transfers anew.
 
 ## Tests

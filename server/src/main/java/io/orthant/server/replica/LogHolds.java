@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * their limit, a first transfer loses them. A repeated one keeps them and its range refuses updates, so that the rebuild ends.
  */
 final class LogHolds {
-    /** After the last chunk, the member loads its files and receives the entries. */
+    /** After the last request of its transfer, the member receives the entries. */
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A member that has failed delays updates for at most this long. */
@@ -88,10 +88,12 @@ final class LogHolds {
             boolean isOverLimit = heldBytes + byteCount > limitBytes;
             boolean isProgressing =
                     nowNanos - hold.requestNanos < SILENCE_NANOS || leader.isLive(recipient.replicaId());
-            if (!isOverLimit || (hold.isRepeated && isProgressing)) {
+            // The slack covers a pause of the member, such as the fsync of its first image.
+            boolean isWithinSlack = heldBytes + byteCount <= limitBytes * 3 / 2;
+            if (!isOverLimit || (hold.isRepeated && (isProgressing || isWithinSlack))) {
                 heldBytes += byteCount;
                 heldIndexesByRangeId.merge(recipient.rangeId(), hold.imageIndex, Math::min);
-                if (isOverLimit) {
+                if (isOverLimit && isProgressing) {
                     throttledRangeIds.add(recipient.rangeId());
                 }
             }

@@ -60,6 +60,7 @@ final class SnapshotReceiver {
                 && hasSpaceFor(offer.image())) {
             Transfer transfer = new Transfer(senderNodeId, offer);
             transfers.put(rangeId, transfer);
+            transfer.scheduleKeepalive();
             transfer.advance();
         }
     }
@@ -120,6 +121,7 @@ final class SnapshotReceiver {
         private long offset;
         private @Nullable ChunkRequest request;
         private EventLoop.@Nullable Timer retryTimer;
+        private EventLoop.@Nullable Timer keepaliveTimer;
 
         Transfer(String senderNodeId, SnapshotOffer offer) {
             this.senderNodeId = senderNodeId;
@@ -195,6 +197,17 @@ final class SnapshotReceiver {
             }
         }
 
+        /** An fsync or the load of the files can take seconds, during which the sender must keep its pins and its log. */
+        private void scheduleKeepalive() {
+            keepaliveTimer = environment.loop().schedule(RETRY_NANOS, () -> {
+                if (request == null && !localNames.isEmpty()) {
+                    String name = offer.image().files().getFirst().name();
+                    host.getTransport().send(senderNodeId, Transport.Lane.BULK, new ChunkRequest(transferId, name, -1));
+                }
+                scheduleKeepalive();
+            });
+        }
+
         private void runOnWorker(FileTask task) {
             environment.workers().execute(Priority.BACKGROUND, () -> {
                 try {
@@ -210,6 +223,7 @@ final class SnapshotReceiver {
 
         private void finish(boolean isInstalled) {
             transfers.remove(rangeId);
+            Objects.requireNonNull(keepaliveTimer).cancel();
             files.forEach(SegmentFile::release);
             if (isInstalled) {
                 return;

@@ -132,13 +132,13 @@ final class SnapshotSender {
     }
 
     void handleChunkRequest(String nodeId, ChunkRequest request) {
+        recordTransfer(nodeId, request);
         Pin pin = pins.get(request.fileName());
         long offset = request.offset();
         if (pin == null || offset < 0 || offset > pin.file().getByteCount()) {
             sendChunk(nodeId, request, null);
             return;
         }
-        recordTransfer(nodeId, request);
         pin.file().retain();
         // The receiver's budget paces the requests. The leader's is the smallest of its group, and would bound the
         // repair.
