@@ -54,13 +54,18 @@ public final class IngestCommand {
         @Option(
                 names = "--allow-expired-start",
                 description =
-                        "Let a group without offsets start although the first records are deleted or over a day old.")
+                        "Let a group without offsets start although the first records are deleted or over a day old, or repeat a request that was interrupted over 29 days ago.")
         private boolean allowsExpiredStart;
 
         @Option(
                 names = "--allow-compaction",
                 description = "Read compacted topics. Correct only if each record key stands for one user and one tag.")
         private boolean allowsCompaction;
+
+        @Option(
+                names = "--allow-added-partitions",
+                description = "Continue although a topic has more partitions than before and the group has lag.")
+        private boolean allowsAddedPartitions;
 
         @Mixin
         private ConnectionOptions connection = new ConnectionOptions();
@@ -87,9 +92,11 @@ public final class IngestCommand {
                                 deadLetterFile,
                                 stopsAtEnd,
                                 allowsExpiredStart,
-                                allowsCompaction),
+                                allowsCompaction,
+                                allowsAddedPartitions),
                         client.getIdType(),
                         client::updateAsync,
+                        client::proposeCursorAsync,
                         () -> client.getAsync("/v1/cluster", ClusterResponse.class)
                                 .thenApply(ClusterResponse::clusterId));
                 Runtime.getRuntime().addShutdownHook(new Thread(ingest::stopAndAwait, "ingest-shutdown"));

@@ -1,5 +1,6 @@
 package io.orthant.cli.kafka;
 
+import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * backup, lacks some records before those offsets, so continuing there would skip them silently.
  */
 final class ClusterBinding {
-    /** Notices a cluster that was replaced behind the same URLs; its commits meanwhile still name the old one. */
+    /** Notices a cluster that was replaced behind the same URLs while no record arrives. */
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Supplier<CompletableFuture<String>> clusterIdFetcher;
@@ -41,6 +42,9 @@ final class ClusterBinding {
     void checkCluster() {
         if (latestClusterId.state() == Future.State.SUCCESS) {
             requireSameCluster(latestClusterId.resultNow());
+        } else if (latestClusterId.state() == Future.State.FAILED
+                && OrthantException.from(latestClusterId.exceptionNow()).getCode() == ErrorCode.WRONG_CLUSTER) {
+            throw createMismatchError();
         }
         if (latestClusterId.isDone() && System.nanoTime() - nextCheckNanos >= 0) {
             nextCheckNanos = System.nanoTime() + CHECK_PERIOD_NANOS;
@@ -59,9 +63,12 @@ final class ClusterBinding {
     /** Accepts null, for an offset that an operator has set on purpose. */
     void requireSameCluster(@Nullable String otherClusterId) {
         if (otherClusterId != null && !clusterId.equals(otherClusterId)) {
-            throw new KafkaException(
-                    "the offsets of this --group belong to another Orthant cluster, so this one may lack"
-                            + " earlier records; use a new --group, or reset the offsets to before the backup");
+            throw createMismatchError();
         }
+    }
+
+    static KafkaException createMismatchError() {
+        return new KafkaException("the offsets of this --group belong to another Orthant cluster, so this one may lack"
+                + " earlier records; use a new --group, or reset the offsets to before the backup");
     }
 }

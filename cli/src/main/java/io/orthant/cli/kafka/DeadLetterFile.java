@@ -7,9 +7,12 @@ import io.orthant.client.api.Json;
 import io.orthant.server.runtime.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,6 +29,17 @@ final class DeadLetterFile implements Closeable {
     DeadLetterFile(Path path) throws IOException {
         channel = PrivateFiles.openFile(path, CREATE, APPEND);
         PrivateFiles.syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+        if (channel.size() > 0 && !endsWithNewline(path, channel.size())) {
+            channel.write(ByteBuffer.wrap(new byte[] {'\n'}));
+        }
+    }
+
+    /** A failed write can leave a partial line, which would make the next entry unreadable too. */
+    private static boolean endsWithNewline(Path path, long size) throws IOException {
+        try (InputStream input = Files.newInputStream(path)) {
+            input.skipNBytes(size - 1);
+            return input.read() == '\n';
+        }
     }
 
     void appendRecord(ConsumerRecord<byte[], byte[]> record, String error) throws IOException {

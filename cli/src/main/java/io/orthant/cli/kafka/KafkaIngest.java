@@ -1,12 +1,17 @@
 package io.orthant.cli.kafka;
 
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.CursorResponse;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.Update;
 import io.orthant.server.ingest.IdScheme;
 import io.orthant.server.replica.Write;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,16 +23,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.MemberDescription;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.GroupState;
@@ -50,9 +55,6 @@ public final class KafkaIngest {
     /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
     private static final int MAX_BACKLOG_PAIRS = 160_000;
 
-    /** Kafka keeps offsets for 7 days by default, and ranges ignore a replay for longer, so a younger record cannot apply twice. */
-    private static final Duration MAX_FIRST_RECORD_AGE = Duration.ofDays(1);
-
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
@@ -61,6 +63,7 @@ public final class KafkaIngest {
      * @param deadLetterFile null stops at the first invalid record
      * @param allowsExpiredStart whether a partition without a committed offset may start after offset 0
      * @param allowsCompaction whether topics may be compacted
+     * @param allowsAddedPartitions whether to continue if a topic has grown and a partition has lag
      */
     public record Settings(
             String bootstrapServers,
@@ -70,16 +73,28 @@ public final class KafkaIngest {
             @Nullable Path deadLetterFile,
             boolean stopsAtEnd,
             boolean allowsExpiredStart,
-            boolean allowsCompaction) {}
+            boolean allowsCompaction,
+            boolean allowsAddedPartitions) {}
 
     /** Sends one update request, and completes with its pair count. */
     public interface UpdateSender {
         CompletableFuture<Long> sendUpdates(List<Update> updates, String producerId, long sequence);
     }
 
+    /** Stores {@code value} if {@code sequence} follows that of the producer's cursor, and completes with the stored cursor. */
+    public interface CursorStore {
+        CompletableFuture<CursorResponse> proposeCursor(String producerId, long sequence, String value);
+    }
+
+    /** An assigned partition that waits for its cursor. */
+    private record Load(@Nullable OffsetAndMetadata commit, CursorHandle handle) {}
+
     private final Settings settings;
     private final IdScheme idScheme;
     private final UpdateSender sender;
+    private final CursorStore cursors;
+    private final StartResolver resolver;
+    private final Map<TopicPartition, Load> loads = new HashMap<>();
     private final ClusterBinding binding;
     private final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
     private final CountDownLatch finished = new CountDownLatch(1);
@@ -91,15 +106,20 @@ public final class KafkaIngest {
     private final @Nullable DeadLetterFile deadLetters;
     private volatile boolean isStopRequested;
     private boolean hasAssignment;
-    private @Nullable String invalidRecordError;
+    private @Nullable RuntimeException recordError;
 
     /** @param clusterIdFetcher asks the cluster that {@code sender} writes to for its ID */
     public KafkaIngest(
-            Settings settings, IdType idType, UpdateSender sender, Supplier<CompletableFuture<String>> clusterIdFetcher)
+            Settings settings,
+            IdType idType,
+            UpdateSender sender,
+            CursorStore cursors,
+            Supplier<CompletableFuture<String>> clusterIdFetcher)
             throws IOException {
         binding = new ClusterBinding(clusterIdFetcher);
         this.settings = settings;
         this.sender = sender;
+        this.cursors = cursors;
         idScheme = IdScheme.of(idType);
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
@@ -134,6 +154,7 @@ public final class KafkaIngest {
             admin.close();
             throw translateFailure(e);
         }
+        resolver = new StartResolver(settings, admin, binding, topics);
         committer = new OffsetCommitter(consumer, binding, topics, writers);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
     }
@@ -154,12 +175,19 @@ public final class KafkaIngest {
                 topics.checkTopics();
                 binding.confirmCluster();
             }
-            if (invalidRecordError != null) {
-                throw new IllegalArgumentException(invalidRecordError);
+            if (recordError != null) {
+                throw recordError;
             }
             return pairCount;
         } catch (KafkaException e) {
             throw translateFailure(e);
+        } catch (OrthantException e) {
+            if (e.getCode() == ErrorCode.WRONG_CLUSTER) {
+                throw translateFailure(ClusterBinding.createMismatchError());
+            }
+            throw e;
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         } finally {
             finished.countDown();
         }
@@ -179,7 +207,7 @@ public final class KafkaIngest {
         long pairCount = 0;
         boolean isIdle = true;
         while (true) {
-            boolean isDraining = isStopRequested || invalidRecordError != null;
+            boolean isDraining = isStopRequested || recordError != null;
             if (isIdle && (isDraining || (settings.stopsAtEnd() && hasReachedEnd()))) {
                 return pairCount;
             }
@@ -195,11 +223,23 @@ public final class KafkaIngest {
             ConsumerRecords<byte[], byte[]> records = pollRecords(isIdle ? IDLE_POLL_TIMEOUT : BUSY_POLL_TIMEOUT);
             if (!isDraining) {
                 addRecords(records);
+                syncDeadLetters();
             }
-            isIdle = true;
-            for (PartitionWriter writer : writers.values()) {
+            finishLoading();
+            writers.forEach(this::checkPartition);
+            isIdle = loads.isEmpty() || isDraining;
+            List<TopicPartition> supersededPartitions = new ArrayList<>();
+            for (Map.Entry<TopicPartition, PartitionWriter> entry : writers.entrySet()) {
+                PartitionWriter writer = entry.getValue();
                 pairCount += writer.advance();
                 isIdle &= writer.isIdle();
+                recordError = recordError == null ? writer.getRefusal() : recordError;
+                if (writer.isSuperseded()) {
+                    supersededPartitions.add(entry.getKey());
+                }
+            }
+            if (!supersededPartitions.isEmpty()) {
+                startLoading(supersededPartitions);
             }
             binding.checkCluster();
             topics.checkCleanupPolicies();
@@ -211,15 +251,24 @@ public final class KafkaIngest {
         try {
             return consumer.poll(timeout);
         } catch (OffsetOutOfRangeException e) {
-            topics.checkTopics();
-            throw new IOException(
-                    "Kafka no longer has the records at " + e.offsetOutOfRangePartitions() + ", so updates may be"
-                            + " missing; to continue anyway, use a new --group with --allow-expired-start",
-                    e);
+            throw createMissingRecordsError(e);
         }
     }
 
-    private void addRecords(ConsumerRecords<byte[], byte[]> records) throws IOException {
+    private IOException createMissingRecordsError(OffsetOutOfRangeException cause) {
+        topics.checkTopics();
+        String remedy = cause instanceof LogTruncationException truncation
+                ? "its log was truncated, so use a new --group that has the offsets of this one, except for "
+                        + truncation.divergentOffsets()
+                : "to continue anyway, use a new --group that has the offsets of this one, except for the first records"
+                        + " that are not applied in those partitions";
+        return new IOException(
+                "Kafka no longer has the records at " + cause.offsetOutOfRangePartitions()
+                        + ", so updates may be missing; " + remedy,
+                cause);
+    }
+
+    private void addRecords(ConsumerRecords<byte[], byte[]> records) {
         for (TopicPartition partition : records.partitions()) {
             PartitionWriter writer = Objects.requireNonNull(writers.get(partition));
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
@@ -227,105 +276,144 @@ public final class KafkaIngest {
                 try {
                     update = UpdateRecords.decodeUpdate(record.value(), idScheme);
                 } catch (IllegalArgumentException e) {
-                    String error = "invalid record in topic " + record.topic() + ", partition " + record.partition()
-                            + ", at offset " + record.offset() + ": " + e.getMessage();
-                    if (deadLetters == null) {
-                        invalidRecordError = error + "; to set such records aside, use --dead-letter-file";
+                    try {
+                        setRecordAside(record, String.valueOf(e.getMessage()));
+                    } catch (IllegalArgumentException unhandled) {
+                        recordError = unhandled;
                         break;
                     }
-                    deadLetters.appendRecord(record, String.valueOf(e.getMessage()));
-                    LOGGER.warn("{}", error);
                 }
-                writer.addRecord(new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""), update);
+                writer.addRecord(record, update);
             }
         }
-        if (invalidRecordError == null) {
-            records.nextOffsets()
-                    .forEach((partition, position) ->
-                            Objects.requireNonNull(writers.get(partition)).skipTo(position));
+        if (recordError == null) {
+            records.nextOffsets().forEach((partition, position) -> {
+                PartitionWriter writer = writers.get(partition);
+                if (writer != null) {
+                    writer.skipTo(position);
+                }
+            });
         }
+    }
+
+    /** @throws IllegalArgumentException if there is no dead-letter file */
+    private void setRecordAside(ConsumerRecord<byte[], byte[]> record, String cause) {
+        String error = "invalid record in topic " + record.topic() + ", partition " + record.partition()
+                + ", at offset " + record.offset() + ": " + cause;
+        if (deadLetters == null) {
+            throw new IllegalArgumentException(error + "; to set such records aside, use --dead-letter-file");
+        }
+        try {
+            deadLetters.appendRecord(record, cause);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOGGER.warn("{}", error);
+    }
+
+    /** A cursor or a commit may pass an appended record only after this. */
+    private void syncDeadLetters() throws IOException {
         if (deadLetters != null) {
             deadLetters.syncEntries();
         }
     }
 
-    private boolean hasReachedEnd() {
-        if (writers.isEmpty()) {
-            return hasAssignment && isSurplusMember();
-        }
-        return writers.keySet().stream()
-                .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
+    private boolean hasReachedEnd() throws IOException {
+        return hasAssignment
+                && loads.isEmpty()
+                && writers.entrySet().stream()
+                        .allMatch(entry -> !entry.getValue().isAwaitingReplay() && isAtLogEnd(entry.getKey()))
+                && isAssignmentFinal();
     }
 
-    /** An empty assignment is final only in a stable group; an incremental rebalance starts with one. */
-    private boolean isSurplusMember() {
+    /** A position beyond the end is no end: the log was truncated, which the next fetch reports. */
+    private boolean isAtLogEnd(TopicPartition partition) {
+        return consumer.currentLag(partition).orElse(1) == 0;
+    }
+
+    /** Between the rounds of an incremental rebalance, a partition has no owner, and all members could exit without reading it. */
+    private boolean isAssignmentFinal() throws IOException {
+        try {
+            // This waits for the validation of each position's leader epoch.
+            writers.keySet().forEach(consumer::position);
+        } catch (OffsetOutOfRangeException e) {
+            throw createMissingRecordsError(e);
+        }
         topics.checkTopics();
         ConsumerGroupDescription group = TopicBinding.awaitResult(
                 Objects.requireNonNull(admin.describeConsumerGroups(List.of(settings.groupId()))
                         .describedGroups()
                         .get(settings.groupId())),
                 "cannot describe group " + settings.groupId());
-        List<String> ownerIds = group.members().stream()
-                .filter(member -> !member.assignment().topicPartitions().isEmpty())
-                .map(MemberDescription::consumerId)
-                .toList();
-        boolean isSurplus = group.groupState() == GroupState.STABLE
-                && !ownerIds.isEmpty()
-                && !ownerIds.contains(consumer.groupMetadata().memberId());
-        if (isSurplus) {
+        Map<TopicPartition, String> ownerIds = new HashMap<>();
+        for (MemberDescription member : group.members()) {
+            member.assignment().topicPartitions().forEach(partition -> ownerIds.put(partition, member.consumerId()));
+        }
+        String memberId = consumer.groupMetadata().memberId();
+        boolean isFinal = group.groupState() == GroupState.STABLE
+                && settings.topics().stream()
+                        .flatMap(topic -> IntStream.range(0, topics.getPartitionCount(topic))
+                                .mapToObj(index -> new TopicPartition(topic, index)))
+                        .allMatch(partition -> ownerIds.containsKey(partition)
+                                && memberId.equals(ownerIds.get(partition)) == writers.containsKey(partition));
+        if (isFinal && writers.isEmpty()) {
             LOGGER.warn(
                     "Other members of group {} own all partitions, and may not have reached their end",
                     settings.groupId());
         }
-        return isSurplus;
+        return isFinal;
     }
 
-    /** Continues at {@code commit}, or at the first record if the group has no offset in this incarnation of the topic. */
-    private PartitionWriter createWriter(TopicPartition partition, @Nullable OffsetAndMetadata commit) {
-        String topicId = topics.getTopicId(partition.topic());
-        CommitMetadata metadata = CommitMetadata.parseText(commit == null ? "" : commit.metadata());
-        OffsetAndMetadata position = commit;
-        List<Long> requestLastOffsets = List.of();
-        if (position != null && (metadata.topicId() == null || topicId.equals(metadata.topicId()))) {
-            binding.requireSameCluster(metadata.clusterId());
-            requestLastOffsets = metadata.requestLastOffsets();
-        } else {
-            position = new OffsetAndMetadata(findStartOffset(partition));
+    /** Pauses the partitions, and starts to read their cursors. */
+    private void startLoading(Collection<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(Set.copyOf(partitions));
+        topics.checkTopics();
+        consumer.pause(partitions);
+        for (TopicPartition partition : partitions) {
+            writers.remove(partition);
+            // A poll fails for a partition without a position, even if it is paused.
+            consumer.seek(partition, 0);
+            String producerId = "kafka/" + settings.groupId() + "/" + topics.getTopicId(partition.topic()) + "/"
+                    + partition.partition() + Write.LONG_LIVED_PRODUCER_SUFFIX;
+            loads.put(
+                    partition,
+                    new Load(commits.get(partition), new CursorHandle(partition.toString(), producerId, cursors)));
         }
-        consumer.seek(partition, position);
-        String producerId = "kafka/" + settings.groupId() + "/" + topicId + "/" + partition.partition()
-                + Write.LONG_LIVED_PRODUCER_SUFFIX;
-        return new PartitionWriter(partition.toString(), producerId, sender, position, requestLastOffsets);
     }
 
-    /** Kafka cannot tell a new group from one whose offsets have expired. */
-    private long findStartOffset(TopicPartition partition) {
-        long offset = fetchOffsetInfo(partition, OffsetSpec.earliest()).offset();
-        if (offset > 0 || startsWithOldRecord(partition)) {
-            String problem = "group " + settings.groupId() + " has no offset in " + partition
-                    + ", because it is new or its offsets have expired, and "
-                    + (offset > 0
-                            ? "the records before offset " + offset + " are deleted, so updates may be missing"
-                            : "the first record is over a day old, so a replay may restore deleted users");
-            if (!settings.allowsExpiredStart()) {
-                throw new KafkaException(problem + "; to start there anyway, pass --allow-expired-start once");
-            }
-            LOGGER.warn("{}", problem);
+    /** Creates the writers together, so that a partition that must stop the process does so before another sends a record. */
+    private void finishLoading() {
+        if (loads.values().stream().filter(load -> !load.handle().pollCurrent()).count() > 0) {
+            return;
         }
-        return offset;
+        loads.forEach((partition, load) -> {
+            StartResolver.Start start = resolver.resolveStart(partition, load.commit(), load.handle());
+            consumer.seek(partition, start.cursor().toPosition());
+            writers.put(
+                    partition,
+                    new PartitionWriter(
+                            partition.toString(), settings, sender, load.handle(), start, this::setRecordAsideDurably));
+        });
+        loads.clear();
     }
 
-    /** Requires that the partition starts at offset 0. */
-    private boolean startsWithOldRecord(TopicPartition partition) {
-        ListOffsetsResultInfo first = fetchOffsetInfo(partition, OffsetSpec.forTimestamp(0));
-        return first.offset() >= 0 && first.timestamp() < System.currentTimeMillis() - MAX_FIRST_RECORD_AGE.toMillis();
+    private void setRecordAsideDurably(ConsumerRecord<byte[], byte[]> record, String cause) {
+        setRecordAside(record, cause);
+        try {
+            syncDeadLetters();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    /** The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0. */
-    private ListOffsetsResultInfo fetchOffsetInfo(TopicPartition partition, OffsetSpec spec) {
-        return TopicBinding.awaitResult(
-                admin.listOffsets(Map.of(partition, spec)).partitionResult(partition),
-                "cannot list the offsets of " + partition);
+    private void checkPartition(TopicPartition partition, PartitionWriter writer) {
+        int partitionCount = topics.getPartitionCount(partition.topic());
+        if (partitionCount > writer.getPartitionCount()) {
+            resolver.requireNoLagAtGrowth(
+                    partition, writer.getAcknowledgedPosition().offset(), writer.getPartitionCount());
+            writer.setPartitionCount(partitionCount);
+        }
+        writer.checkLogEnd(writer.isAwaitingReplay() && isAtLogEnd(partition));
     }
 
     private static IOException translateFailure(KafkaException failure) {
@@ -334,16 +422,13 @@ public final class KafkaIngest {
                 "Kafka: " + failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage()), failure);
     }
 
-    /** Does not wait for a request in flight: the next owner's sequences make it harmless whenever it arrives. */
+    /** Does not wait for a request in flight: the next owner sends the same one, so it is harmless whenever it arrives. */
     private final class RebalanceListener implements ConsumerRebalanceListener {
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
             hasAssignment = true;
             if (!partitions.isEmpty()) {
-                Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(Set.copyOf(partitions));
-                topics.checkTopics();
-                partitions.forEach(
-                        partition -> writers.put(partition, createWriter(partition, commits.get(partition))));
+                startLoading(partitions);
             }
         }
 
@@ -360,7 +445,8 @@ public final class KafkaIngest {
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
             partitions.forEach(writers::remove);
-            hasAssignment = !writers.isEmpty();
+            partitions.forEach(loads::remove);
+            hasAssignment = !writers.isEmpty() || !loads.isEmpty();
         }
     }
 }

@@ -109,7 +109,11 @@ final class OffsetCommitter {
             if (writer != null) {
                 OffsetAndMetadata position = writer.getAcknowledgedPosition();
                 CommitMetadata metadata = new CommitMetadata(
-                        cluster.getClusterId(), topics.getTopicId(partition.topic()), writer.listRequestLastOffsets());
+                        cluster.getClusterId(),
+                        topics.getTopicId(partition.topic()),
+                        topics.getKafkaClusterId(),
+                        writer.getTagPrefix(),
+                        writer.listRequestLastOffsets());
                 offsets.put(
                         partition,
                         new OffsetAndMetadata(position.offset(), position.leaderEpoch(), metadata.formatText()));

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -26,6 +27,8 @@ final class TopicBinding {
     private final List<String> topics;
     private final boolean allowsCompaction;
     private final Map<String, String> topicIds = new HashMap<>();
+    private final Map<String, Integer> partitionCounts = new HashMap<>();
+    private final String kafkaClusterId;
     private KafkaFuture<Map<ConfigResource, Config>> latestConfigs;
     private long nextPolicyCheckNanos = System.nanoTime() + POLICY_CHECK_PERIOD_NANOS;
 
@@ -33,15 +36,32 @@ final class TopicBinding {
         this.admin = admin;
         this.topics = topics;
         this.allowsCompaction = allowsCompaction;
-        awaitResult(describeTopics(), "cannot describe the topics " + topics)
-                .forEach((topic, description) ->
-                        topicIds.put(topic, description.topicId().toString()));
+        awaitResult(describeTopics(), "cannot describe the topics " + topics).forEach((topic, description) -> {
+            if (description.topicId() == null || description.topicId().equals(Uuid.ZERO_UUID)) {
+                throw new KafkaException(
+                        "the brokers report no ID for topic " + topic + ", so a recreated topic"
+                                + " would go unnoticed; this needs Kafka 2.8 or later, with inter.broker.protocol.version at least 2.8");
+            }
+            topicIds.put(topic, description.topicId().toString());
+            partitionCounts.put(topic, description.partitions().size());
+        });
+        kafkaClusterId =
+                String.valueOf(awaitResult(admin.describeCluster().clusterId(), "cannot describe the Kafka cluster"));
         latestConfigs = describeConfigs();
         requireNoCompaction(latestConfigs);
     }
 
     String getTopicId(String topic) {
         return Objects.requireNonNull(topicIds.get(topic));
+    }
+
+    String getKafkaClusterId() {
+        return kafkaClusterId;
+    }
+
+    /** Returns the highest count that a description has shown. */
+    int getPartitionCount(String topic) {
+        return Objects.requireNonNull(partitionCounts.get(topic));
     }
 
     KafkaFuture<Map<String, TopicDescription>> describeTopics() {
@@ -55,6 +75,7 @@ final class TopicBinding {
                 throw new KafkaException("topic " + topic + " was deleted and created again, so its unread records are"
                         + " lost; start this command again to read the new topic from its first record");
             }
+            partitionCounts.merge(topic, description.partitions().size(), Math::max);
         });
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -92,6 +93,22 @@ final class KafkaBroker implements AutoCloseable {
 
     void createTopic(NewTopic topic) throws InterruptedException, ExecutionException {
         admin.createTopics(List.of(topic)).all().get();
+    }
+
+    /** Returns once the broker's metadata has the new partitions. */
+    void growTopic(String topic, int partitionCount) throws InterruptedException, ExecutionException {
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+                .all()
+                .get();
+        while (admin.describeTopics(List.of(topic))
+                        .allTopicNames()
+                        .get()
+                        .get(topic)
+                        .partitions()
+                        .size()
+                < partitionCount) {
+            Thread.sleep(10);
+        }
     }
 
     void deleteRecordsBefore(String topic, long offset) throws InterruptedException, ExecutionException {

@@ -9,6 +9,7 @@ import io.orthant.cli.kafka.KafkaIngest;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.CursorResponse;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
@@ -28,8 +29,10 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.StickyAssignor;
@@ -40,10 +43,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class KafkaIngestTest {
+    private static final KafkaIngest.UpdateSender CRASHING_SENDER =
+            (_, _, _) -> CompletableFuture.failedFuture(new IllegalStateException("crash"));
+
     @AutoClose
     private static KafkaBroker broker;
 
@@ -224,7 +231,7 @@ class KafkaIngestTest {
     }
 
     @Test
-    void expiryOfOffsetsAloneIsReportedInsteadOfReplayingOldRecords() throws Exception {
+    void expiryOfOffsetsAloneReplaysNoOldRecord() throws Exception {
         broker.createTopic(new NewTopic("retained", 1, (short) 1).configs(Map.of("retention.ms", "-1")));
         broker.produceValue(
                 "retained", 0, "{\"op\":\"add\",\"tag\":\"retained\",\"user_id\":800001}", Duration.ofDays(8));
@@ -240,9 +247,9 @@ class KafkaIngestTest {
         broker.admin.deleteConsumerGroups(List.of("retained")).all().get();
         broker.produceAdds("retained", 2, 3);
 
-        assertThatThrownBy(() -> ingestToEnd("retained", null, client::updateAsync))
-                .hasMessageContaining("may restore deleted users");
-        assertThat(listUsers("retained")).containsExactly(1);
+        ingestToEnd("retained", null, client::updateAsync);
+
+        assertThat(listUsers("retained")).containsExactly(1, 2);
     }
 
     @Test
@@ -438,6 +445,287 @@ class KafkaIngestTest {
         assertThat(listUsers("faults")).containsExactly(expected.toArray(Long[]::new));
     }
 
+    @Test
+    void replayInSmallerPollsRepeatsTheSameRequest() throws Exception {
+        broker.createTopic("zombie", 1);
+        broker.produceUpdate("zombie", 0, "add", "zombie", 910_001);
+        broker.produceAdds("zombie", 1, 4);
+        List<Supplier<CompletableFuture<Long>>> delayedRequests = new ArrayList<>();
+        assertThatThrownBy(() -> ingestToEnd("zombie", null, (updates, producerId, sequence) -> {
+                    delayedRequests.add(() -> client.updateAsync(updates, producerId, sequence));
+                    return CompletableFuture.failedFuture(new IllegalStateException("crash"));
+                }))
+                .hasMessageContaining("crash");
+        Properties properties = new Properties();
+        properties.put("max.poll.records", "1");
+        ingestToEnd(createSettings("zombie", properties), client::updateAsync, client::proposeCursorAsync);
+        client.deleteUsers(910_001);
+
+        delayedRequests.getFirst().get().exceptionally(_ -> 0L).join();
+
+        assertThat(listUsers("zombie")).containsExactly(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reset", "deleted", "rolled-back"})
+    void lossOfTheCommitAppliesNoRecordAgain(String topic) throws Exception {
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 1, 2);
+        ingestToEnd(topic, null, client::updateAsync);
+        OffsetAndMetadata earlierCommit = broker.listCommits(topic).iterator().next();
+        broker.produceAdds(topic, 2, 3);
+        ingestToEnd(topic, null, client::updateAsync);
+        client.update(List.of(Update.remove(topic, 1, 2)));
+        broker.produceAdds(topic, 3, 4);
+        switch (topic) {
+            case "reset" -> setCommit(topic, new OffsetAndMetadata(0));
+            case "deleted" ->
+                broker.admin.deleteConsumerGroups(List.of(topic)).all().get();
+            default -> setCommit(topic, earlierCommit);
+        }
+
+        ingestToEnd(topic, null, client::updateAsync);
+
+        assertThat(listUsers(topic)).containsExactly(3);
+    }
+
+    @Test
+    void resetToSkippedRecordsIsRefused() throws Exception {
+        broker.createTopic("skipped", 1);
+        broker.produceAdds("skipped", 0, 3);
+        setCommit("skipped", new OffsetAndMetadata(2));
+        ingestToEnd("skipped", null, client::updateAsync);
+        setCommit("skipped", new OffsetAndMetadata(0));
+
+        assertThatThrownBy(() -> ingestToEnd("skipped", null, client::updateAsync))
+                .hasMessageContaining("has skipped records before offset 2");
+    }
+
+    @Test
+    void continuesAnUnfinishedRequestOfAReleaseWithoutCursors() throws Exception {
+        broker.createTopic("upgraded", 1);
+        broker.produceAdds("upgraded", 0, 5);
+        client.updateAsync(List.of(Update.add("upgraded", 0, 1, 2, 3)), getProducerId("upgraded"), 3)
+                .join();
+        client.update(List.of(Update.remove("upgraded", 1, 3)));
+        String metadata = "orthant-cluster=first topic=" + getTopicId("upgraded") + " requests=1,3";
+        setCommit("upgraded", new OffsetAndMetadata(1, metadata));
+
+        ingestToEnd("upgraded", null, client::updateAsync);
+
+        assertThat(listUsers("upgraded")).containsExactly(0, 2, 4);
+    }
+
+    @Test
+    void resetBeforeRecordsOfAReleaseWithoutCursorsIsRefused() throws Exception {
+        broker.createTopic("rewound", 1);
+        broker.produceAdds("rewound", 0, 3);
+        client.updateAsync(List.of(Update.add("rewound", 0, 1)), getProducerId("rewound"), 1)
+                .join();
+        client.update(List.of(Update.remove("rewound", 0)));
+        setCommit("rewound", new OffsetAndMetadata(0));
+
+        assertThatThrownBy(() -> ingestToEnd("rewound", null, client::updateAsync))
+                .hasMessageContaining("offsets were moved back");
+        assertThat(listUsers("rewound")).containsExactly(1);
+    }
+
+    @Test
+    void idlePartitionKeepsItsLeaderEpoch() throws Exception {
+        broker.createTopic("epochs", 2);
+        broker.produceUpdate("epochs", 0, "add", "epochs", 1);
+        for (int run = 0; run < 2; run++) {
+            broker.produceUpdate("epochs", 1, "add", "epochs", 2);
+            broker.flushRecords();
+            ingestToEnd("epochs", null, client::updateAsync);
+        }
+        assertThat(broker.listCommits("epochs"))
+                .map(OffsetAndMetadata::leaderEpoch)
+                .containsExactly(Optional.of(0), Optional.of(0));
+    }
+
+    /** One broker cannot truncate its log, so the cursor is changed to describe records that the log lacks. */
+    @ParameterizedTest
+    @CsvSource({
+        "replaced, '\"checksum\":-?\\d+', '\"checksum\":1', log was truncated",
+        "shortened, '\"last_offset\":1', '\"last_offset\":9', log was truncated",
+        "beyond, '\"offset\":0.*', '\"offset\":9,\"partition_count\":1}', updates may be missing",
+        "aged, '\"wall_clock_millis\":\\d+', '\"wall_clock_millis\":1', over 29 days ago"
+    })
+    void requestThatCannotBeRepeatedStopsTheConsumer(String topic, String pattern, String replacement, String message)
+            throws Exception {
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 0, 2);
+        assertThatThrownBy(() -> ingestToEnd(topic, null, CRASHING_SENDER)).hasMessageContaining("crash");
+        CursorResponse cursor =
+                client.proposeCursorAsync(getProducerId(topic), 0, "").join();
+        client.proposeCursorAsync(
+                        getProducerId(topic),
+                        cursor.sequence() + 1,
+                        cursor.value().replaceFirst(pattern, replacement))
+                .join();
+
+        assertThatThrownBy(() -> ingestToEnd(topic, null, CRASHING_SENDER)).hasMessageContaining(message);
+    }
+
+    @Test
+    void consumerFollowsACursorThatAnotherHasMoved() throws Exception {
+        broker.createTopic("overtaken", 1);
+        broker.produceAdds("overtaken", 0, 3);
+        String otherCursor = "{\"first_offset\":0,\"offset\":2,\"partition_count\":1}";
+        AtomicBoolean isOvertaken = new AtomicBoolean();
+
+        ingestToEnd(
+                createSettings("overtaken", new Properties()), client::updateAsync, (producerId, sequence, value) -> {
+                    if (value.contains("claim") && !isOvertaken.getAndSet(true)) {
+                        client.proposeCursorAsync(producerId, sequence, otherCursor)
+                                .join();
+                    }
+                    return client.proposeCursorAsync(producerId, sequence, value);
+                });
+
+        assertThat(listUsers("overtaken")).containsExactly(2);
+    }
+
+    @Test
+    void anotherTagPrefixContinuesOnlyIfNoRequestCanHaveApplied() throws Exception {
+        broker.createTopic("scoped", 1);
+        broker.produceAdds("scoped", 0, 2);
+        KafkaIngest.Settings settings = createSettings("scoped", new Properties());
+        KafkaIngest.CursorStore prefixedStore =
+                (producerId, sequence, value) -> client.proposeCursorAsync("prefixed/" + producerId, sequence, value)
+                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:"));
+        assertThatThrownBy(() -> ingestToEnd(settings, CRASHING_SENDER, prefixedStore))
+                .hasMessageContaining("crash");
+        assertThatThrownBy(() -> ingestToEnd("scoped", null, client::updateAsync))
+                .hasMessageContaining("tag prefix \"team a:\"");
+
+        assertThatThrownBy(() -> ingestToEnd(
+                        settings,
+                        (_, _, _) -> CompletableFuture.failedFuture(new OrthantException(ErrorCode.FORBIDDEN, "scope")),
+                        prefixedStore))
+                .hasMessageContaining("offsets 0 to 1 of scoped-0");
+        ingestToEnd("scoped", null, client::updateAsync);
+
+        assertThat(listUsers("scoped")).containsExactly(0, 1);
+    }
+
+    @Test
+    void partitionsThatAreAddedDuringLagStopTheConsumer() throws Exception {
+        broker.createTopic("grown", 1);
+        broker.produceAdds("grown", 0, 1);
+        ingestToEnd("grown", null, client::updateAsync);
+        broker.growTopic("grown", 2);
+        ingestToEnd("grown", null, client::updateAsync);
+        broker.produceAdds("grown", 1, 2);
+        broker.growTopic("grown", 3);
+        broker.produceUpdate("grown", 2, "remove", "grown", 1);
+        broker.flushRecords();
+
+        assertThatThrownBy(() -> ingestToEnd("grown", null, client::updateAsync))
+                .hasMessageContaining("has grown from 2 to 3 partitions");
+        assertThat(listUsers("grown")).containsExactly(0);
+        ingestToEnd(
+                new KafkaIngest.Settings(
+                        broker.address, List.of("grown"), "grown", new Properties(), null, true, false, false, true),
+                client::updateAsync,
+                client::proposeCursorAsync);
+        broker.produceAdds("grown", 5, 6);
+        ingestToEnd("grown", null, client::updateAsync);
+        assertThat(listUsers("grown")).contains(0, 5);
+    }
+
+    @Test
+    void offsetThatWasCopiedFromAnotherKafkaClusterIsRefused() throws Exception {
+        broker.createTopic("mirrored", 1);
+        broker.produceAdds("mirrored", 0, 2);
+        setCommit("mirrored", new OffsetAndMetadata(1, "orthant-cluster=first topic=source kafka-cluster=source"));
+
+        assertThatThrownBy(() -> ingestToEnd("mirrored", null, client::updateAsync))
+                .hasMessageContaining("copied from Kafka cluster source");
+    }
+
+    @Test
+    void recordThatIsTooLargeForANodeIsInvalid(@TempDir Path directory) throws Exception {
+        broker.createTopic("large", 1);
+        String userIds = LongStream.range(0, 20_001).boxed().toList().toString();
+        broker.produceValue("large", 0, "{\"op\":\"add\",\"tag\":\"large\",\"user_ids\":" + userIds + "}");
+        broker.produceAdds("large", 1, 2);
+        KafkaIngest.UpdateSender sender = (updates, producerId, sequence) -> sequence == 0
+                ? CompletableFuture.failedFuture(new OrthantException(ErrorCode.LIMIT_EXCEEDED, "too large"))
+                : client.updateAsync(updates, producerId, sequence);
+        Path deadLetters = Files.writeString(directory.resolve("dead-letters.jsonl"), "{\"topic\":\"torn");
+
+        assertThatThrownBy(() -> ingestToEnd("large", null, sender)).hasMessageContaining("at offset 0: too large");
+        ingestToEnd("large", deadLetters, sender);
+
+        assertThat(listUsers("large")).containsExactly(1);
+        assertThat(Files.readAllLines(deadLetters))
+                .satisfiesExactly(
+                        line -> assertThat(line).isEqualTo("{\"topic\":\"torn"),
+                        line -> assertThat(line).startsWith("{\"topic\":\"large\",\"partition\":0,\"offset\":0"));
+    }
+
+    @Test
+    void consumerStopsBeforeItWritesToAnotherCluster() throws Exception {
+        broker.createTopic("switched", 1);
+        broker.produceAdds("switched", 0, 1);
+
+        assertThatThrownBy(() -> ingestToEnd(
+                        "switched",
+                        null,
+                        (_, _, _) ->
+                                CompletableFuture.failedFuture(new OrthantException(ErrorCode.WRONG_CLUSTER, "moved"))))
+                .hasMessageContaining("another Orthant cluster");
+    }
+
+    @Test
+    void oneOfConcurrentCursorProposalsIsStored() {
+        List<CompletableFuture<CursorResponse>> responses = LongStream.range(0, 8)
+                .mapToObj(index -> client.proposeCursorAsync("contended", 1, "value " + index))
+                .toList();
+        responses.forEach(CompletableFuture::join);
+        CursorResponse stored = client.proposeCursorAsync("contended", 0, "").join();
+
+        assertThat(stored.sequence()).isEqualTo(1);
+        assertThat(responses).map(CompletableFuture::join).containsOnly(stored);
+        assertThat(client.proposeCursorAsync("contended", 3, "early").join()).isEqualTo(stored);
+        assertThat(client.proposeCursorAsync("contended", 2, "").join()).isEqualTo(new CursorResponse(0, "", null));
+    }
+
+    private static void setCommit(String topic, OffsetAndMetadata commit) throws Exception {
+        broker.admin
+                .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), commit))
+                .all()
+                .get();
+    }
+
+    private static String getTopicId(String topic) throws Exception {
+        return broker.admin
+                .describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .topicId()
+                .toString();
+    }
+
+    private static String getProducerId(String topic) throws Exception {
+        return "kafka/" + topic + "/" + getTopicId(topic) + "/0/long-lived";
+    }
+
+    private static KafkaIngest.Settings createSettings(String topic, Properties properties) {
+        return new KafkaIngest.Settings(
+                broker.address, List.of(topic), topic, properties, null, true, false, false, false);
+    }
+
+    private static void ingestToEnd(
+            KafkaIngest.Settings settings, KafkaIngest.UpdateSender sender, KafkaIngest.CursorStore cursors)
+            throws IOException {
+        new KafkaIngest(settings, IdType.INTEGER, sender, cursors, () -> CompletableFuture.completedFuture("first"))
+                .ingestRecords();
+    }
+
     private static void sendSignal(String signal, Process process) throws Exception {
         assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
                         .start()
@@ -454,8 +742,13 @@ class KafkaIngestTest {
             String topic, Path deadLetterFile, KafkaIngest.UpdateSender sender, Supplier<String> clusterId)
             throws IOException {
         KafkaIngest.Settings settings = new KafkaIngest.Settings(
-                broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true, false, false);
-        new KafkaIngest(settings, IdType.INTEGER, sender, () -> CompletableFuture.completedFuture(clusterId.get()))
+                broker.address, List.of(topic), topic, new Properties(), deadLetterFile, true, false, false, false);
+        new KafkaIngest(
+                        settings,
+                        IdType.INTEGER,
+                        sender,
+                        client::proposeCursorAsync,
+                        () -> CompletableFuture.completedFuture(clusterId.get()))
                 .ingestRecords();
     }
 

@@ -1,0 +1,89 @@
+package io.orthant.cli.kafka;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.CursorResponse;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer's view of a partition's cursor, which it changes only if no other consumer has since. Never blocks. */
+final class CursorHandle {
+    private final String partitionName;
+    private final String producerId;
+    private final KafkaIngest.CursorStore store;
+    private @Nullable RetriedCall<CursorResponse> call;
+
+    /** What {@link #call} returns unless another consumer has changed the cursor; null during the first read. */
+    private @Nullable CursorResponse expected;
+
+    private @Nullable PartitionCursor cursor;
+    private boolean isSuperseded;
+
+    /** Starts to read the cursor. */
+    CursorHandle(String partitionName, String producerId, KafkaIngest.CursorStore store) {
+        this.partitionName = partitionName;
+        this.producerId = producerId;
+        this.store = store;
+        startCall(0, "");
+    }
+
+    String getProducerId() {
+        return producerId;
+    }
+
+    /** Returns whether the latest read or write has ended, and has shown no change by another consumer. */
+    boolean pollCurrent() {
+        CursorResponse response = pollResponse();
+        if (response != null) {
+            call = null;
+            isSuperseded = expected != null && !expected.equals(response);
+            expected = response;
+            cursor = PartitionCursor.parseText(response.value());
+        }
+        return isCurrent();
+    }
+
+    boolean isCurrent() {
+        return call == null && !isSuperseded;
+    }
+
+    boolean isSuperseded() {
+        return isSuperseded;
+    }
+
+    @Nullable
+    PartitionCursor getCursor() {
+        return cursor;
+    }
+
+    /** Returns the tag prefix of the token, or an empty string. Requires that the first read has ended. */
+    String getTagPrefix() {
+        return Objects.requireNonNullElse(Objects.requireNonNull(expected).tagPrefix(), "");
+    }
+
+    void startRead() {
+        startCall(0, "");
+    }
+
+    void startWrite(PartitionCursor next) {
+        CursorResponse current = Objects.requireNonNull(expected);
+        expected = new CursorResponse(current.sequence() + 1, next.formatText(), current.tagPrefix());
+        startCall(expected.sequence(), expected.value());
+    }
+
+    private void startCall(long sequence, String value) {
+        call = new RetriedCall<>(
+                partitionName + ": retrying the cursor", () -> store.proposeCursor(producerId, sequence, value));
+    }
+
+    private @Nullable CursorResponse pollResponse() {
+        try {
+            return call == null ? null : call.pollResult();
+        } catch (OrthantException e) {
+            throw e.getCode() == ErrorCode.NOT_FOUND
+                    ? new OrthantException(
+                            e.getCode(), "a node lacks /v1/cursor; upgrade all nodes before the Kafka consumers", e)
+                    : e;
+        }
+    }
+}

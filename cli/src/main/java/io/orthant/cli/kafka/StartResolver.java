@@ -1,0 +1,178 @@
+package io.orthant.cli.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides where a partition continues: at the cluster's cursor, unless the group's commit is ahead of it. */
+final class StartResolver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StartResolver.class);
+
+    /** Older records were probably applied before, by another group or by a release without cursors. */
+    private static final Duration MAX_FIRST_RECORD_AGE = Duration.ofDays(1);
+
+    /**
+     * @param cursor the state to start from, which the cluster may not have stored yet
+     * @param requestLastOffsets the bounds of the requests that earlier consumers may have sent
+     * @param isSetByOperator whether the position comes from a reset, so that records after it may be applied already
+     */
+    record Start(PartitionCursor cursor, List<Long> requestLastOffsets, boolean isSetByOperator) {}
+
+    private final KafkaIngest.Settings settings;
+    private final Admin admin;
+    private final ClusterBinding cluster;
+    private final TopicBinding topics;
+
+    StartResolver(KafkaIngest.Settings settings, Admin admin, ClusterBinding cluster, TopicBinding topics) {
+        this.settings = settings;
+        this.admin = admin;
+        this.cluster = cluster;
+        this.topics = topics;
+    }
+
+    Start resolveStart(TopicPartition partition, @Nullable OffsetAndMetadata commit, CursorHandle handle) {
+        CommitMetadata metadata = CommitMetadata.parseText(commit == null ? "" : commit.metadata());
+        PartitionCursor cursor = handle.getCursor();
+        if (commit == null || !belongsToTopic(partition, metadata)) {
+            long offset = findStartOffset(partition, cursor);
+            return cursor != null && offset == cursor.offset()
+                    ? startAtCursor(cursor, List.of())
+                    : startAhead(partition, new OffsetAndMetadata(offset), offset, List.of(), cursor, false);
+        }
+        cluster.requireSameCluster(metadata.clusterId());
+        requireSameProducer(partition, metadata, handle.getTagPrefix());
+        boolean isSetByOperator = metadata.clusterId() == null;
+        if (cursor == null || commit.offset() > cursor.offset()) {
+            long firstOffset = isSetByOperator ? commit.offset() : cursor == null ? 0 : cursor.firstOffset();
+            return startAhead(partition, commit, firstOffset, metadata.requestLastOffsets(), cursor, isSetByOperator);
+        }
+        if (isSetByOperator && commit.offset() < cursor.firstOffset()) {
+            throw new KafkaException("group " + settings.groupId() + " was moved back to offset " + commit.offset()
+                    + " in " + partition + ", but it has skipped records before offset " + cursor.firstOffset()
+                    + ", which cannot apply in order now; to replay from offset " + commit.offset()
+                    + " use a new --group, or to continue reset the offset to " + cursor.offset());
+        }
+        if (isSetByOperator && commit.offset() < cursor.offset()) {
+            LOGGER.warn(
+                    "{}: continuing at offset {} instead of {}, because this group has applied the records between them;"
+                            + " to apply them again, use a new --group",
+                    partition,
+                    cursor.offset(),
+                    commit.offset());
+        }
+        return startAtCursor(cursor, metadata.requestLastOffsets());
+    }
+
+    /** Throws if partitions were added while {@code partition} had records from {@code offset} on. */
+    void requireNoLagAtGrowth(TopicPartition partition, long offset, int formerPartitionCount) {
+        long endOffset = fetchOffsetInfo(partition, OffsetSpec.latest()).offset();
+        if (endOffset > offset) {
+            String problem = "topic " + partition.topic() + " has grown from " + formerPartitionCount + " to "
+                    + topics.getPartitionCount(partition.topic()) + " partitions, and offsets " + offset + " to "
+                    + (endOffset - 1) + " of " + partition + " are not applied. If they were written before the growth,"
+                    + " a user's later record in another partition can overtake them";
+            if (!settings.allowsAddedPartitions()) {
+                throw new KafkaException(
+                        problem + "; pass --allow-added-partitions once, and unless the group had no lag"
+                                + " at the growth, produce the latest updates of those users again afterwards");
+            }
+            LOGGER.warn("{}", problem);
+        }
+    }
+
+    private static Start startAtCursor(PartitionCursor cursor, List<Long> committedLastOffsets) {
+        NavigableSet<Long> lastOffsets = new TreeSet<>(committedLastOffsets);
+        PartitionCursor.Claim claim = cursor.claim();
+        if (claim != null) {
+            lastOffsets.add(claim.lastOffset());
+        }
+        return new Start(
+                cursor, List.copyOf(lastOffsets.tailSet(claim == null ? cursor.offset() : claim.lastOffset())), false);
+    }
+
+    private Start startAhead(
+            TopicPartition partition,
+            OffsetAndMetadata position,
+            long firstOffset,
+            List<Long> committedLastOffsets,
+            @Nullable PartitionCursor cursor,
+            boolean isSetByOperator) {
+        NavigableSet<Long> lastOffsets = new TreeSet<>(committedLastOffsets);
+        if (cursor != null && cursor.claim() != null) {
+            lastOffsets.add(cursor.claim().lastOffset());
+        }
+        int partitionCount = cursor == null ? topics.getPartitionCount(partition.topic()) : cursor.partitionCount();
+        return new Start(
+                new PartitionCursor(
+                        firstOffset, position.offset(), position.leaderEpoch().orElse(null), partitionCount, null),
+                List.copyOf(lastOffsets.tailSet(position.offset())),
+                isSetByOperator);
+    }
+
+    /** Returns false for an offset in an earlier topic of the same name. */
+    private boolean belongsToTopic(TopicPartition partition, CommitMetadata metadata) {
+        if (metadata.topicId() == null || metadata.topicId().equals(topics.getTopicId(partition.topic()))) {
+            return true;
+        }
+        if (metadata.kafkaClusterId() != null && !metadata.kafkaClusterId().equals(topics.getKafkaClusterId())) {
+            throw new KafkaException("the offset of group " + settings.groupId() + " in " + partition
+                    + " was copied from Kafka cluster " + metadata.kafkaClusterId() + ", so the records after it may be"
+                    + " applied already; reset the group's offsets to the first records that are not");
+        }
+        return false;
+    }
+
+    /** Each tag prefix has its own producers, so the ranges would not recognize a request of another prefix as a duplicate. */
+    private void requireSameProducer(TopicPartition partition, CommitMetadata metadata, String tagPrefix) {
+        if (metadata.tagPrefix() != null
+                && !metadata.tagPrefix().equals(tagPrefix)
+                && !metadata.requestLastOffsets().isEmpty()) {
+            throw new KafkaException("group " + settings.groupId() + " has an unfinished request in " + partition
+                    + " that a token with the tag prefix \"" + metadata.tagPrefix() + "\" sent, and this token has \""
+                    + tagPrefix + "\"; run once with a token of the former prefix, and stop that process with SIGTERM");
+        }
+    }
+
+    private long findStartOffset(TopicPartition partition, @Nullable PartitionCursor cursor) {
+        long offset = fetchOffsetInfo(partition, OffsetSpec.earliest()).offset();
+        if (cursor != null && offset <= cursor.offset()) {
+            return cursor.offset();
+        }
+        if (offset > 0 || startsWithOldRecord(partition)) {
+            String problem = "group " + settings.groupId() + " has no offset in " + partition
+                    + ", because it is new or its offsets have expired, and "
+                    + (offset > 0
+                            ? "the records before offset " + offset + " are deleted, so updates may be missing"
+                            : "the first record is over a day old, so a replay may restore deleted users");
+            if (!settings.allowsExpiredStart()) {
+                throw new KafkaException(problem + "; to start there anyway, pass --allow-expired-start once");
+            }
+            LOGGER.warn("{}", problem);
+        }
+        return offset;
+    }
+
+    /** Requires that the partition starts at offset 0. */
+    private boolean startsWithOldRecord(TopicPartition partition) {
+        ListOffsetsResultInfo first = fetchOffsetInfo(partition, OffsetSpec.forTimestamp(0));
+        return first.offset() >= 0 && first.timestamp() < System.currentTimeMillis() - MAX_FIRST_RECORD_AGE.toMillis();
+    }
+
+    /** The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0. */
+    private ListOffsetsResultInfo fetchOffsetInfo(TopicPartition partition, OffsetSpec spec) {
+        return TopicBinding.awaitResult(
+                admin.listOffsets(Map.of(partition, spec)).partitionResult(partition),
+                "cannot list the offsets of " + partition);
+    }
+}
