@@ -44,6 +44,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.common.Cluster;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -691,6 +696,42 @@ class KafkaIngestTest {
         assertThat(responses).map(CompletableFuture::join).containsOnly(stored);
         assertThat(client.proposeCursorAsync("contended", 3, "early").join()).isEqualTo(stored);
         assertThat(client.proposeCursorAsync("contended", 2, "").join()).isEqualTo(new CursorResponse(0, "", null));
+    }
+
+    /** Leaves partition 1 without an owner, as the first round of an incremental rebalance does. */
+    public static final class WithholdingAssignor implements ConsumerPartitionAssignor {
+        @Override
+        public GroupAssignment assign(Cluster metadata, GroupSubscription group) {
+            String memberId = group.groupSubscription().keySet().iterator().next();
+            return new GroupAssignment(Map.of(memberId, new Assignment(List.of(new TopicPartition("unowned", 0)))));
+        }
+
+        @Override
+        public String name() {
+            return "withholding";
+        }
+    }
+
+    @Test
+    void stopAtEndWaitsUntilEveryPartitionHasAnOwner() throws Exception {
+        broker.createTopic("unowned", 2);
+        broker.produceAdds("unowned", 0, 1);
+        Properties properties = new Properties();
+        properties.put("partition.assignment.strategy", WithholdingAssignor.class.getName());
+        KafkaIngest ingest = new KafkaIngest(
+                createSettings("unowned", properties),
+                IdType.INTEGER,
+                client::updateAsync,
+                client::proposeCursorAsync,
+                () -> CompletableFuture.completedFuture("first"));
+        FutureTask<Long> run = new FutureTask<>(ingest::ingestRecords);
+        Thread.ofPlatform().start(run);
+        broker.awaitCommittedOffsets("unowned", 1);
+
+        assertThatThrownBy(() -> run.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+        ingest.stopAndAwait();
+        assertThat(run.get()).isEqualTo(1);
     }
 
     private static void setCommit(String topic, OffsetAndMetadata commit) throws Exception {
