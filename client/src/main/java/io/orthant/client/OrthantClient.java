@@ -6,6 +6,7 @@ import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
+import io.orthant.client.api.CursorResponse;
 import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
@@ -240,6 +241,20 @@ public final class OrthantClient implements AutoCloseable {
                         sequence,
                         json -> Bodies.writeUpdates(json, updates)),
                 Bodies::parseUpdateCount);
+    }
+
+    /**
+     * Stores {@code value} as the producer's cursor if {@code sequence} follows that of the stored one, and returns the cursor that
+     * is then stored. Sequence 0 only reads.
+     */
+    public CompletableFuture<CursorResponse> proposeCursorAsync(String producerId, long sequence, String value) {
+        return sendWrite(
+                        "/v1/cursor",
+                        RequestKind.UPDATE,
+                        producerId,
+                        sequence,
+                        json -> json.writeStringField("value", value))
+                .thenApply(body -> Bodies.parse(body, CursorResponse.class));
     }
 
     public Producer createProducer() {
