@@ -248,13 +248,14 @@ public final class OrthantClient implements AutoCloseable {
      * is then stored. Sequence 0 only reads.
      */
     public CompletableFuture<CursorResponse> proposeCursorAsync(String producerId, long sequence, String value) {
-        return sendWrite(
+        return Futures.mapResult(
+                sendWrite(
                         "/v1/cursor",
                         RequestKind.UPDATE,
                         producerId,
                         sequence,
-                        json -> json.writeStringField("value", value))
-                .thenApply(body -> Bodies.parse(body, CursorResponse.class));
+                        json -> json.writeStringField("value", value)),
+                body -> Bodies.parse(body, CursorResponse.class));
     }
 
     public Producer createProducer() {

@@ -8,4 +8,6 @@ import org.jspecify.annotations.Nullable;
  * @param tagPrefix that of the request's token; each prefix has its own producers and cursors
  */
 public record CursorResponse(
-        long sequence, String value, @Nullable String tagPrefix) {}
+        @Required long sequence,
+        @Required String value,
+        @Nullable String tagPrefix) {}
