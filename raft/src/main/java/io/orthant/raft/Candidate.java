@@ -75,8 +75,7 @@ final class Candidate implements Role {
         long intactCount = countGrants(StateLoss.NONE);
         boolean hasIntactMajority = intactCount >= configuration.getQuorumSize()
                 && hasGrants(configuration, replicaId -> !node.isRequiredVoter(replicaId));
-        // Both of two voters have every committed entry.
-        if (hasIntactMajority || (isUnanimous && voterCount == 2 && intactCount == 1)) {
+        if (hasIntactMajority || (isUnanimous && hasUndamagedQuorum(configuration))) {
             win(isUnanimous ? grants : Map.of(), FirstEntry.EMPTY);
         } else if (toleratesLosses && hasGrants(configuration, node.getRecoveryGate()::isRemoved)) {
             FirstEntry entry = node.getRecoveryGate().requestFirstEntry();
@@ -85,6 +84,18 @@ final class Candidate implements Role {
                 win(grants, entry);
             }
         }
+    }
+
+    /** Returns whether the voters without evidence of a loss intersect every majority. All voters must have granted. */
+    private boolean hasUndamagedQuorum(Configuration configuration) {
+        long undamagedCount = countGrants(StateLoss.NONE) + countGrants(StateLoss.UNVERIFIED);
+        return switch (configuration.getVoterCount()) {
+            // A rolled-back disk may lack the promotion of a learner, which has no vote to prevent this election.
+            case 1 -> undamagedCount == 1 && configuration.members().size() == 1;
+            // Both of two voters have every committed entry.
+            case 2 -> undamagedCount >= 1;
+            default -> undamagedCount >= configuration.getQuorumSize();
+        };
     }
 
     private void win(Map<Integer, VoteResponse> unanimousVotes, FirstEntry entry) {
@@ -103,7 +114,7 @@ final class Candidate implements Role {
 
     private long countGrants(StateLoss stateLoss) {
         return grants.values().stream()
-                .filter(grant -> grant.stateLoss() == stateLoss)
+                .filter(grant -> grant.getGrade() == stateLoss)
                 .count();
     }
 

@@ -74,9 +74,17 @@ public sealed interface RaftMessage {
         TRANSFER
     }
 
-    /** With a {@code stateLoss} other than {@code NONE}, a grant counts only in a unanimous election. */
+    /**
+     * With a {@code recoveryNonce} other than 0, a grant counts only in a unanimous election.
+     *
+     * @param stateLoss {@code NONE} also stands for {@code UNVERIFIED}, which earlier releases cannot decode
+     */
     record VoteResponse(long term, long ballot, boolean isGranted, StateLoss stateLoss, long recoveryNonce)
-            implements RaftMessage {}
+            implements RaftMessage {
+        StateLoss getGrade() {
+            return stateLoss == StateLoss.NONE && recoveryNonce != 0 ? StateLoss.UNVERIFIED : stateLoss;
+        }
+    }
 
     /** Tells an up-to-date follower to start an election at once. */
     record TimeoutNow(long term) implements RaftMessage {}

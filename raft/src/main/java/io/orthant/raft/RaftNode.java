@@ -38,6 +38,9 @@ public final class RaftNode {
      */
     private static final int COMMIT_WRITE_TICKS = 5;
 
+    /** Far more terms than a group passes through between a snapshot of a disk and its restore. */
+    public static final int MIN_SKIPPED_TERM_COUNT = 1 << 20;
+
     public interface Outbox {
         void send(int recipientId, RaftMessage message);
     }
@@ -130,6 +133,11 @@ public final class RaftNode {
         return recoveryNonce != 0;
     }
 
+    /** Returns whether this replica is recovering only because its machine has rebooted. */
+    public boolean isUnverified() {
+        return isRecovering() && stateLoss == StateLoss.UNVERIFIED;
+    }
+
     /** Returns whether the group has stopped because it has two histories. Only {@link #setAcceptsStateLoss} resumes it. */
     public boolean hasDiverged() {
         return stateLoss == StateLoss.DIVERGED;
@@ -190,7 +198,7 @@ public final class RaftNode {
 
     /** Excludes this replica from all quorums until it has caught up (I6). */
     public void beginRecovery(StateLoss evidence) {
-        if (!isRecovering() || evidence.compareTo(stateLoss) > 0) {
+        if (!isRecovering() || evidence.isStrongerThan(stateLoss)) {
             stateLoss = evidence;
         }
         recoveredIndex = HardState.RECOVERING;
@@ -204,8 +212,21 @@ public final class RaftNode {
      */
     public void setAcceptsStateLoss(boolean acceptsStateLoss) {
         this.acceptsStateLoss = acceptsStateLoss;
-        if (acceptsStateLoss && stateLoss.compareTo(StateLoss.SUSPECTED) > 0) {
+        if (acceptsStateLoss && stateLoss.isStrongerThan(StateLoss.SUSPECTED)) {
             stateLoss = StateLoss.SUSPECTED;
+        }
+    }
+
+    /**
+     * Ends the recovery of an {@link #isUnverified} replica on the operator's word that its disk is current. If that is wrong, the
+     * skipped terms keep new entries distinguishable from the forgotten ones.
+     */
+    public void trustDisk() {
+        if (isUnverified()) {
+            stateLoss = StateLoss.NONE;
+            recoveredIndex = 0;
+            recoveryNonce = 0;
+            becomeFollower(term + random.nextInt(MIN_SKIPPED_TERM_COUNT, 2 * MIN_SKIPPED_TERM_COUNT));
         }
     }
 
@@ -380,7 +401,7 @@ public final class RaftNode {
     }
 
     /** @param isConflicting this replica has committed entries that the leader lacks */
-    void handleDivergence(boolean isConflicting) {
+    public void handleDivergence(boolean isConflicting) {
         if (!acceptsStateLoss) {
             beginRecovery(StateLoss.DIVERGED);
         } else if (isConflicting) {
@@ -399,7 +420,8 @@ public final class RaftNode {
     }
 
     VoteResponse createVoteResponse(long ballot, boolean isGranted) {
-        return new VoteResponse(term, ballot, isGranted, isRecovering() ? stateLoss : StateLoss.NONE, recoveryNonce);
+        StateLoss evidence = isRecovering() && !isUnverified() ? stateLoss : StateLoss.NONE;
+        return new VoteResponse(term, ballot, isGranted, evidence, recoveryNonce);
     }
 
     void becomeFollower(long newTerm) {

@@ -107,7 +107,8 @@ public final class HttpServer implements AutoCloseable {
                 services.view()::getClusterId,
                 new RequestRecorder(auditLog, metrics, options.slowQueryThreshold()),
                 budget,
-                clientId -> environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, clientId));
+                clientId -> environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, clientId),
+                services.rebootWaits()::explainError);
         return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
     }
 

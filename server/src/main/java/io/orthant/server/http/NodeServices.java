@@ -7,6 +7,7 @@ import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.ingest.Importer;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.replica.RebootWaitNotices;
 import io.orthant.server.security.TokenRegistry;
 
 /** The components of a node that the API exposes. */
@@ -18,4 +19,5 @@ public record NodeServices(
         WriteCoordinator writes,
         TagCoordinator tagOperations,
         Importer importer,
-        BackupCoordinator backups) {}
+        BackupCoordinator backups,
+        RebootWaitNotices rebootWaits) {}

@@ -226,7 +226,8 @@ public final class Node implements AutoCloseable {
                         core.getWrites(),
                         core.getTagOperations(),
                         importer,
-                        backups)));
+                        backups,
+                        core.getRebootWaitNotices())));
         registerProcessMetrics(metrics, options.dataDirectory());
         if (!isTemporary) {
             addResource(() -> {

@@ -13,6 +13,7 @@ import io.orthant.server.placement.NodeState;
 import io.orthant.server.placement.Placement;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.RebootWaitNotices;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.security.TokenRegistry;
@@ -90,6 +91,10 @@ public final class NodeCore {
 
     public LocalReplicas getReplicas() {
         return replicas;
+    }
+
+    public RebootWaitNotices getRebootWaitNotices() {
+        return replicas.getRebootWaitNotices();
     }
 
     public ClusterView getView() {

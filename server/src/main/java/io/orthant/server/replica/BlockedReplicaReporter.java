@@ -21,10 +21,11 @@ final class BlockedReplicaReporter {
     private Map<String, List<Long>> reportedRangeIds = Map.of();
     private long checkCount;
 
-    void checkReplicas(Collection<Replica> replicas, RecoveryController recovery, RangeReconciler reconciler) {
+    void checkReplicas(Collection<Replica> replicas, RebootWaitMonitor rebootWaits, RangeReconciler reconciler) {
         Map<String, List<Long>> rangeIdsByCause = new TreeMap<>();
         for (Replica replica : replicas) {
-            String cause = findCause(replica.getRaft(), recovery.findAwaitedWitness(replica));
+            String cause = findCause(replica.getRaft());
+            cause = cause == null ? rebootWaits.findCause(replica) : cause;
             cause = cause == null ? reconciler.findCause(replica) : cause;
             if (cause != null) {
                 rangeIdsByCause.computeIfAbsent(cause, _ -> new ArrayList<>()).add(replica.getRangeId());
@@ -36,15 +37,10 @@ final class BlockedReplicaReporter {
         }
     }
 
-    private static @Nullable String findCause(RaftNode raft, @Nullable String awaitedNodeId) {
+    private static @Nullable String findCause(RaftNode raft) {
         if (raft.hasDiverged()) {
             return "have stopped, because replicas of one range have committed different writes after a disk was rolled back."
                     + " Restore a backup, or restart all nodes of these ranges with --accept-data-loss to keep the newest history";
-        }
-        if (awaitedNodeId != null) {
-            return "wait for node " + awaitedNodeId
-                    + ", which alone can tell after this reboot whether the disk was rolled back."
-                    + " Start that node, or restart this one with --accept-data-loss if its disk is current";
         }
         if (raft.getStateLossAt(Long.MAX_VALUE) == StateLoss.CERTAIN
                 && raft.getLog().getLatestConfiguration().members().size() == 1) {

@@ -25,7 +25,7 @@ public interface LocalReplicas {
     /** Creates the system range and the first data range, with this node as their only voter. */
     void foundCluster(Runnable onDurable);
 
-    /** Deletes the local replica of that range if {@code descriptor}, a committed one, shows that it was removed. */
+    /** Deletes the local replica of that range if {@code descriptor}, a committed one, shows that it was removed, once a member confirms that. */
     void removeIfObsolete(RangeDescriptor descriptor);
 
     /** Adds a listener for a replica that was created, or whose descriptor, leader or metadata changed. */

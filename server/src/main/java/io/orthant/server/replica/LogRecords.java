@@ -38,19 +38,33 @@ public final class LogRecords {
     /**
      * A replica gave up {@code interval} without applying its split, so it has promised nothing there.
      *
-     * @param replicaId negated if the replica was suspected of a state loss
+     * @param replicaId negated if the replica was suspected of a state loss, and raised by 2^30 if it was only unverified
      */
     public record SkippedSplit(IdInterval interval, int replicaId) {
+        private static final int UNVERIFIED_BIT = 1 << 30;
+
         StateLoss getStateLoss() {
-            return replicaId < 0 ? StateLoss.SUSPECTED : StateLoss.NONE;
+            if (replicaId < 0) {
+                return StateLoss.SUSPECTED;
+            }
+            return replicaId == getPlainReplicaId() ? StateLoss.NONE : StateLoss.UNVERIFIED;
         }
 
-        SkippedSplit markSuspected() {
-            return new SkippedSplit(interval, -Math.abs(replicaId));
+        /** {@code evidence} must not be stronger than {@code SUSPECTED}. */
+        SkippedSplit addEvidence(StateLoss evidence) {
+            if (!evidence.isStrongerThan(getStateLoss())) {
+                return this;
+            }
+            return new SkippedSplit(
+                    interval, evidence == StateLoss.UNVERIFIED ? replicaId | UNVERIFIED_BIT : -getPlainReplicaId());
         }
 
         boolean isOfReplica(int otherReplicaId) {
-            return Math.abs(replicaId) == otherReplicaId;
+            return getPlainReplicaId() == otherReplicaId;
+        }
+
+        private int getPlainReplicaId() {
+            return Math.abs(replicaId) & ~UNVERIFIED_BIT;
         }
 
         SkippedSplit withInterval(long firstId, long lastId) {
@@ -64,7 +78,7 @@ public final class LogRecords {
     public record PeerPositions(Map<String, Long> positions) {}
 
     /**
-     * The only node that still echoes this node's position. It is part of the preceding node image, if there is such a node.
+     * Only in logs of version 2: the only node that still echoed this node's position. It is part of the preceding node image.
      *
      * @param isAwaited the machine has rebooted since, and the witness has yet to tell what it saw
      */

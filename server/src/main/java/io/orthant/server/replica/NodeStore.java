@@ -7,19 +7,15 @@ import io.orthant.server.replica.LogRecords.NodeImage;
 import io.orthant.server.replica.LogRecords.PeerPositions;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
 import io.orthant.server.replica.LogRecords.SkippedSplit;
-import io.orthant.server.replica.LogRecords.SoleWitness;
-import io.orthant.server.replica.RollbackDetector.MemoryProof;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** What a node persists for all its replicas together: the shared log, the segment files and the tombstones. */
 final class NodeStore implements WriteAheadLog.Owner {
@@ -39,7 +35,6 @@ final class NodeStore implements WriteAheadLog.Owner {
     /** By range ID, the replicas that have a damaged file and no peer. They reopen at a start that finds the file repaired. */
     private final Map<Long, ReplicaImage> preservedReplicas = new TreeMap<>();
 
-    private @Nullable SoleWitness soleWitness;
     private long imageFileNumber;
 
     /** @param imageFileNumbers the log file of each replica's image; the caller logs all images in the same loop task as the first node image */
@@ -56,10 +51,6 @@ final class NodeStore implements WriteAheadLog.Owner {
         this.segmentFiles = segmentFiles;
         rollbackDetector = new RollbackDetector(
                 image, stored.log().sequence(), environment.loop().getWallClockMillis(), environment.machineMemory());
-        soleWitness = stored.soleWitness();
-        if (soleWitness != null && rollbackDetector.getMemoryProof() == MemoryProof.NONE) {
-            soleWitness = new SoleWitness(soleWitness.nodeId(), true);
-        }
         stored.replicas().stream()
                 .filter(replica -> replica.state == null && replica.isOnlyVoter())
                 .forEach(replica -> preserveReplica(replica.toRecord()));
@@ -74,20 +65,6 @@ final class NodeStore implements WriteAheadLog.Owner {
 
     RollbackDetector getRollbackDetector() {
         return rollbackDetector;
-    }
-
-    @Nullable
-    SoleWitness getSoleWitness() {
-        return soleWitness;
-    }
-
-    /** Records the only witness, or null for several, and ends any wait for the previous one. */
-    void setSoleWitness(@Nullable String witnessNodeId) {
-        SoleWitness updated = witnessNodeId == null ? null : new SoleWitness(witnessNodeId, false);
-        if (!Objects.equals(updated, soleWitness)) {
-            soleWitness = updated;
-            writeNodeImage(() -> {});
-        }
     }
 
     long getLogFileNumber() {
@@ -134,9 +111,6 @@ final class NodeStore implements WriteAheadLog.Owner {
                         rollbackDetector.getGaps(),
                         rollbackDetector.getPeerPositions()),
                 onDurable);
-        if (soleWitness != null) {
-            log.append(soleWitness, null);
-        }
     }
 
     /** Such a batch does not advance the node's own position, so idle nodes do not keep each other writing. */
@@ -217,10 +191,10 @@ final class NodeStore implements WriteAheadLog.Owner {
     void recordSkippedSplit(RaftNode raft, ReadView view, RangeDescriptor newer) {
         long lastId = view.descriptor().interval().lastId();
         StateLoss stateLoss = raft.getStateLossAt(view.appliedIndex() + 1);
-        if (newer.interval().lastId() < lastId && stateLoss.compareTo(StateLoss.CERTAIN) < 0) {
+        if (newer.interval().lastId() < lastId && StateLoss.CERTAIN.isStrongerThan(stateLoss)) {
             SkippedSplit skipped =
                     new SkippedSplit(new IdInterval(newer.interval().lastId() + 1, lastId), raft.getReplicaId());
-            addSkippedSplit(stateLoss == StateLoss.NONE ? skipped : skipped.markSuspected());
+            addSkippedSplit(skipped.addEvidence(stateLoss));
         }
     }
 
@@ -263,7 +237,7 @@ final class NodeStore implements WriteAheadLog.Owner {
         if (evidence == StateLoss.CERTAIN) {
             skippedSplits.clear();
         } else {
-            skippedSplits.replaceAll(SkippedSplit::markSuspected);
+            skippedSplits.replaceAll(skipped -> skipped.addEvidence(evidence));
         }
     }
 }

@@ -23,9 +23,6 @@ final class RaftChannel {
         /** Called before any message of the frame that proved the rollback. */
         void onRollback(String witnessNodeId, RollbackDetector.Evidence evidence);
 
-        /** The peer has echoed the position that had been sent to it by the time of its previous echo. */
-        void onEcho(String witnessNodeId);
-
         void onEnvelope(String senderNodeId, Envelope envelope);
     }
 
@@ -37,9 +34,7 @@ final class RaftChannel {
         boolean isVerified;
 
         boolean hasRecentFrame;
-        long sentPosition;
-        /** A peer that still sends frames but receives none never echoes this position. */
-        long awaitedPosition;
+        long receivedNanos;
 
         List<Envelope> envelopes = new ArrayList<>();
         long queuedBytes;
@@ -70,6 +65,12 @@ final class RaftChannel {
     /** Returns whether the peer has reported what it saw of this node. */
     boolean isVerified(String nodeId) {
         return peers.computeIfAbsent(nodeId, Peer::new).isVerified;
+    }
+
+    /** Returns whether the peer has answered during this boot, and has sent a frame within {@code timeoutNanos}. */
+    boolean isResponsive(String nodeId, long timeoutNanos) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        return peer.isVerified && loop.getNanoTime() - peer.receivedNanos < timeoutNanos;
     }
 
     /** Sends a frame at once. A peer that is not verified answers it. */
@@ -117,10 +118,7 @@ final class RaftChannel {
         }
         peer.bootId = frame.bootId();
         peer.isVerified |= frame.echoedBootId() == bootId;
-        if (frame.echoedBootId() == bootId && frame.seenPosition() >= peer.awaitedPosition) {
-            peer.awaitedPosition = peer.sentPosition;
-            listener.onEcho(senderNodeId);
-        }
+        peer.receivedNanos = loop.getNanoTime();
         rollbackDetector.recordPeerPosition(senderNodeId, frame.position());
         if (frame.position() == 0) {
             sendFrame(peer);
@@ -145,7 +143,6 @@ final class RaftChannel {
     private void sendFrame(Peer peer) {
         RaftFrame frame = createFrame(peer, peer.envelopes);
         List<Envelope> copies = peer.bypass.recordFrame(peer.envelopes, peer.queuedBytes, loop.getNanoTime());
-        peer.sentPosition = frame.position();
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;
         peer.hasRecentFrame = true;

@@ -49,6 +49,7 @@ final class RangeState {
     private TagStager stager;
     private RangeDescriptor descriptor;
     private Map<String, String> metadata;
+    private TermHistory termHistory;
     private long index;
     private long term;
 
@@ -60,7 +61,8 @@ final class RangeState {
         TagImage tags = imageMetadata.getTags();
         stager = new TagStager(tags.versions(), store);
         registrar = new TagRegistrar(tags.registry(), producers);
-        metadata = imageMetadata.getPlainEntries();
+        metadata = TermHistory.removeFrom(imageMetadata.getPlainEntries());
+        termHistory = TermHistory.readFrom(imageMetadata.getPlainEntries());
         index = image.index();
         term = image.term();
     }
@@ -128,6 +130,7 @@ final class RangeState {
 
     Result apply(Entry entry, @Nullable Command command) {
         index++;
+        termHistory = termHistory.withEntry(index, term, entry.term());
         term = entry.term();
         if (entry.configuration() != null) {
             descriptor = new RangeDescriptor(descriptor.interval(), entry.configuration());
@@ -291,7 +294,8 @@ final class RangeState {
                 producers.getClockMillis(),
                 producers.getProducers(),
                 new ImageMetadata(
-                        imageDescriptor.interval().contains(0) ? metadata : Cursors.omitCursors(metadata),
+                        termHistory.writeTo(
+                                imageDescriptor.interval().contains(0) ? metadata : Cursors.omitCursors(metadata)),
                         createTagImage(imageDescriptor)),
                 List.of());
     }

@@ -1,16 +1,13 @@
 package io.orthant.server.replica;
 
 import io.orthant.raft.Member;
-import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
-import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.replica.RollbackDetector.Evidence;
 import io.orthant.server.replica.RollbackDetector.MemoryProof;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.wal.LogCondition;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +15,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * that it concerns, so it spares the replicas that are <em>confirmed</em>: those that have finished a recovery since, and
  * those that follow a leader and whose other members all had no evidence (journal/lost-state.md).
  *
- * <p>After a reboot, only witnesses can reveal a rollback. If the node had a single one, the replicas that it shares with that
- * witness <em>wait</em> for it: they neither attest nor take part in Raft (journal/rollback-in-place.md).
+ * <p>After a reboot there may be no evidence at all, so every replica that has peers starts as {@link StateLoss#UNVERIFIED}
+ * (journal/bug-rollback-after-reboot.md).
  */
 final class RecoveryController {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryController.class);
@@ -39,9 +35,6 @@ final class RecoveryController {
     /** Covers the transfer of a large node's ranges. A later loss is another accident, which nobody has accepted. */
     private static final long DATA_LOSS_TICKS = TimeUnit.MINUTES.toSeconds(15) * Replica.TICKS_PER_SECOND;
 
-    /** Takes 3 s, and a leader without a majority steps down in half of that. */
-    private static final int STABLE_LEADER_HEARTBEAT_COUNT = 30;
-
     private static final String RECOVERY_NOTICE = "the replicas take no part until they have caught up."
             + " A range without other replicas needs a backup or --accept-data-loss";
 
@@ -51,11 +44,9 @@ final class RecoveryController {
     private final RaftChannel channel;
     private final Collection<Replica> replicas;
 
-    /** The value tells whether the replica has been recovering during this boot. */
+    /** The value tells whether the replica has been recovering from evidence during this boot. */
     private final Map<Replica, Boolean> unconfirmedReplicas = new LinkedHashMap<>();
 
-    private final WitnessTracker witnesses = new WitnessTracker();
-    private final Map<Replica, Integer> ignoredHeartbeatCounts = new HashMap<>();
     private final Supplier<List<String>> clusterNodeIds;
     private List<String> neighborNodeIds = List.of();
     private long remainingDataLossTicks;
@@ -101,6 +92,16 @@ final class RecoveryController {
         }
     }
 
+    /** Must precede the first images of this boot, so that a further restart does not end the wait. */
+    static void handleReboot(StoredNode stored, NodeStore store, Collection<Replica> replicas) {
+        if (store.getRollbackDetector().getMemoryProof() == MemoryProof.NONE || stored.hasUnfinishedRebootWait()) {
+            List<Replica> replicated = replicas.stream()
+                    .filter(replica -> listMembers(replica).size() > 1)
+                    .toList();
+            beginRecovery(store, replicated, StateLoss.UNVERIFIED);
+        }
+    }
+
     /** Runs {@code callback} once all peers have reported what they saw of this disk, or the wait for them is over. */
     void awaitPeers(Runnable callback) {
         updatePeers();
@@ -111,37 +112,10 @@ final class RecoveryController {
         return remainingDataLossTicks > 0;
     }
 
-    WitnessTracker getWitnesses() {
-        return witnesses;
-    }
-
-    /** Returns the node that {@code replica} waits for, or null. A recovery makes the wait needless. */
-    @Nullable
-    String findAwaitedWitness(Replica replica) {
-        SoleWitness witness = store.getSoleWitness();
-        return witness != null
-                        && witness.isAwaited()
-                        && !channel.isVerified(witness.nodeId())
-                        && !unconfirmedReplicas.getOrDefault(replica, true)
-                        && replica.getRaft().getLog().getLatestConfiguration().findMember(witness.nodeId()) != null
-                ? witness.nodeId()
-                : null;
-    }
-
-    /** A range that keeps its leader without the waiting {@code replica} has a majority, from which the replica can recover. */
-    void handleMessageWhileWaiting(Replica replica, RaftMessage message) {
-        if (message instanceof RaftMessage.Append append
-                && append.isHeartbeat()
-                && ignoredHeartbeatCounts.merge(replica, 1, Integer::sum) >= STABLE_LEADER_HEARTBEAT_COUNT) {
-            beginRecovery(store, List.of(replica), StateLoss.SUSPECTED);
-            unconfirmedReplicas.put(replica, true);
-            replica.getPersistence().writeChanges();
-        }
-    }
-
     void addReplica(Replica replica) {
         if (store.getRollbackDetector().hasGaps()) {
-            unconfirmedReplicas.put(replica, replica.getRaft().isRecovering());
+            RaftNode raft = replica.getRaft();
+            unconfirmedReplicas.put(replica, raft.isRecovering() && !raft.isUnverified());
         }
     }
 
@@ -168,7 +142,6 @@ final class RecoveryController {
             remainingDataLossTicks--;
             replicas.forEach(replica -> replica.getRaft().setAcceptsStateLoss(acceptsDataLoss()));
         }
-        updateSoleWitness();
         if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {
             verifyPeers();
             confirmReplicas();
@@ -189,19 +162,7 @@ final class RecoveryController {
 
     private Set<String> updatePeers() {
         neighborNodeIds = WitnessTracker.listNeighbors(nodeId, clusterNodeIds.get());
-        Set<String> peerNodeIds = listPeers();
-        witnesses.setPeers(peerNodeIds);
-        return peerNodeIds;
-    }
-
-    private void updateSoleWitness() {
-        SoleWitness recorded = store.getSoleWitness();
-        String witnessNodeId = witnesses.updateSoleWitness(recorded == null ? null : recorded.nodeId());
-        if (remainingDataLossTicks > 0
-                || unconfirmedReplicas.keySet().stream().noneMatch(Replica::isWaitingForWitness)) {
-            store.setSoleWitness(witnessNodeId);
-            ignoredHeartbeatCounts.clear();
-        }
+        return listPeers();
     }
 
     private static void beginRecovery(NodeStore store, Collection<Replica> affected, StateLoss evidence) {

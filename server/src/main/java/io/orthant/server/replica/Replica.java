@@ -11,7 +11,6 @@ import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.RecoveryGate;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
-import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
@@ -60,10 +59,6 @@ final class Replica implements LocalReplica {
         void discardReplica(Replica replica, String reason);
 
         RecoveryGate createRecoveryGate(Replica replica);
-
-        boolean isWaitingForWitness(Replica replica);
-
-        void handleMessageWhileWaiting(Replica replica, RaftMessage message);
     }
 
     private record Leadership(Proposer proposer, MemberChange memberChange) {}
@@ -180,10 +175,6 @@ final class Replica implements LocalReplica {
         return mayHaveStaleBounds;
     }
 
-    boolean isWaitingForWitness() {
-        return host.isWaitingForWitness(this);
-    }
-
     private LeaderTerm createTerm(Leader leader) {
         return new LeaderTerm(leader, raft, applier, this::scheduleFlush);
     }
@@ -215,7 +206,7 @@ final class Replica implements LocalReplica {
                 raft.getTerm(),
                 getLeaderNodeId(),
                 inSyncNodeIds,
-                raft.isRecovering() || isWaitingForWitness(),
+                raft.isRecovering(),
                 getAppliedIndex(),
                 estimateStoredBytes(),
                 applier.getWriteSampler().getPairCount(),
@@ -229,7 +220,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public @Nullable Attestation attest() {
-        if (isClosed || raft.isRecovering() || hasStaleBounds() || isWaitingForWitness()) {
+        if (isClosed || raft.isRecovering() || hasStaleBounds()) {
             return null;
         }
         long index = raft.getAttestedIndex();
@@ -321,10 +312,6 @@ final class Replica implements LocalReplica {
             persistence.deferUntilDurable(() -> handleEnvelope(senderNodeId, envelope));
             return;
         }
-        if (isWaitingForWitness()) {
-            host.handleMessageWhileWaiting(this, envelope.message());
-            return;
-        }
         Configuration configuration = raft.getLog().getLatestConfiguration();
         Leader leader = raft.getLeaderRole();
         if (leader != null
@@ -352,7 +339,7 @@ final class Replica implements LocalReplica {
         stalledTicks = isStalled ? Math.min(stalledTicks + 1, TICKS_PER_SECOND) : 0;
         tickCommitIndex = raft.getCommitIndex();
         raft.setCanCampaign(!avoidsLeadership);
-        if (persistence.isDurable() && !isWaitingForWitness()) {
+        if (persistence.isDurable()) {
             raft.tick();
         }
         Leadership current = updateLeadership();
@@ -498,6 +485,6 @@ final class Replica implements LocalReplica {
     }
 
     private void sendRemoval(String nodeId) {
-        host.getTransport().send(nodeId, Transport.Lane.REPLICATION, new ReplicaRemoved(getDescriptor()));
+        host.getTransport().send(nodeId, Transport.Lane.REPLICATION, RemovalChecker.createRemoval(this));
     }
 }

@@ -14,14 +14,19 @@ import io.orthant.raft.RaftNode;
 import io.orthant.raft.RecoveryGate;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.ReplicaImage;
+import io.orthant.server.replica.RecoveryMessages.LogPosition;
 import io.orthant.server.replica.RecoveryMessages.RecoveryReply;
 import io.orthant.server.replica.RecoveryMessages.RecoveryRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.CommittedHistory;
 import io.orthant.server.replica.ReplicaMessages.DigestReport;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.ReplicaMessages.RebootWaitReport;
+import io.orthant.server.replica.ReplicaMessages.RemovalQuery;
+import io.orthant.server.replica.ReplicaMessages.RemovalUnknown;
 import io.orthant.server.replica.ReplicaMessages.ReplicaDeleted;
 import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
@@ -69,6 +74,9 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final LostRangeReporter lostRangeReporter;
     private final RecoverySurveyor surveyor;
     private final RangeReconciler reconciler;
+    private final RemovalChecker removalChecker;
+    private final RebootWaitMonitor rebootWaitMonitor;
+    private final RebootWaitNotices rebootWaitNotices;
     private final BlockedReplicaReporter blockedReplicaReporter = new BlockedReplicaReporter();
     private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
@@ -103,6 +111,10 @@ public final class ReplicaHost implements ReplicaRegistry {
         surveyor = new RecoverySurveyor(
                 this, () -> directory, () -> getRecovery().acceptsDataLoss(), snapshotSender::offerAppliedState);
         reconciler = new RangeReconciler(surveyor, () -> directory, environment.random());
+        removalChecker =
+                new RemovalChecker(this, () -> directory, () -> getRecovery().acceptsDataLoss());
+        rebootWaitNotices = new RebootWaitNotices(environment.loop());
+        rebootWaitMonitor = new RebootWaitMonitor(this, rebootWaitNotices, () -> clusterNodeIds.get());
     }
 
     /** Supplies the sorted IDs from which witnesses outside the replica groups are chosen. Must precede {@link #start}. */
@@ -113,6 +125,10 @@ public final class ReplicaHost implements ReplicaRegistry {
     /** Must precede {@link #start}. */
     public void setDirectory(RecoveryDirectory directory) {
         this.directory = directory;
+    }
+
+    public RebootWaitNotices getRebootWaitNotices() {
+        return rebootWaitNotices;
     }
 
     /** Loads the stored replicas in the background; {@link #isStarted} tells when they serve. */
@@ -133,7 +149,9 @@ public final class ReplicaHost implements ReplicaRegistry {
             }
         });
         registerHandler(ReplicaMissing.class, this::handleMissingReplica);
-        registerHandler(ReplicaRemoved.class, (_, removal) -> removeIfObsolete(removal.descriptor()));
+        registerHandler(ReplicaRemoved.class, (_, removal) -> removalChecker.handleRemoval(removal));
+        registerHandler(RemovalQuery.class, removalChecker::handleQuery);
+        registerHandler(RemovalUnknown.class, removalChecker::handleUnknownRemoval);
         registerHandler(SnapshotOffer.class, snapshotReceiver::handleOffer);
         registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
@@ -142,6 +160,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(RecoveryRequest.class, surveyor::handleRequest);
         registerHandler(RecoveryReply.class, surveyor::handleReply);
         registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
+        transport.register(RebootWaitReport.class, rebootWaitNotices::recordReport);
         transport.addDisconnectListener(this::handleDisconnect);
         StoreLoader.loadStore(environment, segmentFiles, stored -> openStore(stored, activator));
     }
@@ -197,14 +216,20 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public void removeIfObsolete(RangeDescriptor descriptor) {
-        Replica replica = findReplica(descriptor.getRangeId());
-        if (replica != null
-                && descriptor.configuration().hasRemoved(replica.getRaft().getReplicaId())
-                && !replica.hasUnfinishedSplit()) {
-            LOGGER.debug("Deleting the removed replica of range {}", descriptor.interval());
-            getStore().recordSkippedSplit(replica.getRaft(), replica.getView(), descriptor);
-            deleteReplica(replica, false);
-        }
+        removalChecker.handleRoute(descriptor);
+    }
+
+    @Override
+    public void removeIfObsolete(RangeImage image) {
+        removalChecker.handleRemoval(new ReplicaRemoved(
+                image.descriptor(),
+                new CommittedHistory(TermHistory.readFrom(image), new LogPosition(image.term(), image.index()))));
+    }
+
+    @Override
+    public void deleteRemovedReplica(Replica replica, RangeDescriptor descriptor, boolean quarantinesFiles) {
+        getStore().recordSkippedSplit(replica.getRaft(), replica.getView(), descriptor);
+        deleteReplica(replica, false, quarantinesFiles);
     }
 
     @Override
@@ -309,7 +334,7 @@ public final class ReplicaHost implements ReplicaRegistry {
             closeOnlyReplica(replica);
         } else {
             LOGGER.error("{}; it will be rebuilt", message);
-            deleteReplica(replica, true);
+            deleteReplica(replica, true, true);
         }
         recordDamage(1);
     }
@@ -363,6 +388,7 @@ public final class ReplicaHost implements ReplicaRegistry {
             }
         }
         RecoveryController.handleLogCondition(stored.log().condition(), opened, replicas.values());
+        RecoveryController.handleReboot(stored, opened, replicas.values());
         List<String> previousNames = new ArrayList<>();
         for (StoredReplica storedReplica : stored.replicas()) {
             Replica replica = replicas.get(storedReplica.image.descriptor().getRangeId());
@@ -388,11 +414,6 @@ public final class ReplicaHost implements ReplicaRegistry {
             }
 
             @Override
-            public void onEcho(String witnessNodeId) {
-                getRecovery().getWitnesses().recordEcho(witnessNodeId);
-            }
-
-            @Override
             public void onEnvelope(String senderNodeId, Envelope envelope) {
                 if (isStarted) {
                     handleEnvelope(senderNodeId, envelope);
@@ -409,16 +430,6 @@ public final class ReplicaHost implements ReplicaRegistry {
         return reconciler.createGate(replica);
     }
 
-    @Override
-    public boolean isWaitingForWitness(Replica replica) {
-        return getRecovery().findAwaitedWitness(replica) != null;
-    }
-
-    @Override
-    public void handleMessageWhileWaiting(Replica replica, RaftMessage message) {
-        getRecovery().handleMessageWhileWaiting(replica, message);
-    }
-
     private RecoveryController getRecovery() {
         return Objects.requireNonNull(recovery);
     }
@@ -427,8 +438,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         isStarted = true;
         metrics = new ReplicaMetrics(environment.metrics());
         for (Replica replica : List.copyOf(replicas.values())) {
-            if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1
-                    && !replica.isWaitingForWitness()) {
+            if (replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
                 replica.getRaft().campaign();
             }
             announceChange(replica);
@@ -450,6 +460,7 @@ public final class ReplicaHost implements ReplicaRegistry {
             Replica replica = replicas.get(rangeId);
             return replica == null
                     || (replica.getLeaderNodeId() != null
+                            && !replica.getRaft().isUnverified()
                             && replica.getView().appliedIndex()
                                     >= replica.getRaft().getAttestedIndex());
         });
@@ -487,7 +498,8 @@ public final class ReplicaHost implements ReplicaRegistry {
         if (tickCount++ % Replica.TICKS_PER_SECOND == 0) {
             getRecovery().reportPosition();
             getStore().writePeerPositions();
-            blockedReplicaReporter.checkReplicas(replicas.values(), getRecovery(), reconciler);
+            rebootWaitMonitor.checkReplicas(replicas.values(), getRecovery().acceptsDataLoss());
+            blockedReplicaReporter.checkReplicas(replicas.values(), rebootWaitMonitor, reconciler);
             memory.checkFreeDiskSpace(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
         }
@@ -554,9 +566,6 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     private void handleDisconnect(String nodeId) {
-        if (recovery != null) {
-            recovery.getWitnesses().removeWitness(nodeId);
-        }
         for (Replica replica : getReplicas()) {
             if (nodeId.equals(replica.getLeaderNodeId())) {
                 replica.getRaft().suspectLeader();
@@ -581,10 +590,10 @@ public final class ReplicaHost implements ReplicaRegistry {
         return replica;
     }
 
-    private void deleteReplica(Replica replica, boolean isDamaged) {
+    private void deleteReplica(Replica replica, boolean isDamaged, boolean quarantinesFiles) {
         replicas.remove(replica.getRangeId());
         getStore().addTombstone(replica.getRangeId(), replica.getRaft().getReplicaId(), isDamaged);
-        replica.getPersistence().deleteReplica(isDamaged);
+        replica.getPersistence().deleteReplica(quarantinesFiles);
         getStore().writeNodeImage(() -> {});
         replica.close();
     }

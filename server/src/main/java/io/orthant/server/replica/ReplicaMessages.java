@@ -1,6 +1,9 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.codec.OptionalField;
+import io.orthant.server.replica.RecoveryMessages.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,10 @@ public final class ReplicaMessages {
             ReplicaDeleted.class,
             RecoveryMessages.RecoveryRequest.class,
             RecoveryMessages.RecoveryReply.class,
-            LimitReport.class);
+            LimitReport.class,
+            RebootWaitReport.class,
+            RemovalQuery.class,
+            RemovalUnknown.class);
 
     /**
      * The Raft messages of all ranges from one node to another, with the evidence that reveals a rolled-back disk.
@@ -33,8 +39,22 @@ public final class ReplicaMessages {
     /** The sender has no such replica and needs a snapshot. */
     public record ReplicaMissing(long rangeId, int replicaId) {}
 
-    /** {@code descriptor} is acknowledged, and the recipient is not one of its members. */
-    public record ReplicaRemoved(RangeDescriptor descriptor) {}
+    /**
+     * {@code descriptor} is committed, and the recipient is not one of its members.
+     *
+     * @param history null from a release that keeps none
+     */
+    public record ReplicaRemoved(
+            RangeDescriptor descriptor,
+            @OptionalField(1) @Nullable CommittedHistory history) {}
+
+    public record CommittedHistory(TermHistory terms, LogPosition lastEntry) {}
+
+    /** Asks a member for a {@link ReplicaRemoved}, because a route shows that the sender's replica was removed. */
+    public record RemovalQuery(long rangeId, int replicaId) {}
+
+    /** The sender has no replica of the range that has committed the removal. */
+    public record RemovalUnknown(long rangeId, int replicaId) {}
 
     /** The reply to a vote request. The sender has deleted that replica after its removal, and never holds it again. */
     public record ReplicaDeleted(long rangeId, int replicaId) {}
@@ -56,6 +76,12 @@ public final class ReplicaMessages {
      * @param freeTagBytes the heap that further tag names may take
      */
     public record LimitReport(boolean isDiskLow, int producerUsagePercent, long freeTagBytes) {}
+
+    /** The sender's replicas that wait for other nodes after a reboot. It is repeated each second while there are any. */
+    public record RebootWaitReport(List<RebootWait> waits) {}
+
+    /** @param interval empty for the system range */
+    public record RebootWait(IdInterval interval, List<String> missingNodeIds) {}
 
     private ReplicaMessages() {}
 }

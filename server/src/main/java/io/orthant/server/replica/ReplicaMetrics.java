@@ -9,6 +9,7 @@ final class ReplicaMetrics {
     private final AtomicLong replicaCount = new AtomicLong();
     private final AtomicLong leaderCount = new AtomicLong();
     private final AtomicLong recoveringCount = new AtomicLong();
+    private final AtomicLong unverifiedCount = new AtomicLong();
     private final AtomicLong leaderlessCount = new AtomicLong();
     private final AtomicLong segmentBytes = new AtomicLong();
     private final AtomicLong dirtyBytes = new AtomicLong();
@@ -19,6 +20,7 @@ final class ReplicaMetrics {
         registry.gauge("orthant.replicas", replicaCount);
         registry.gauge("orthant.replicas.leading", leaderCount);
         registry.gauge("orthant.replicas.recovering", recoveringCount);
+        registry.gauge("orthant.replicas.unverified", unverifiedCount);
         registry.gauge("orthant.replicas.leaderless", leaderlessCount);
         registry.gauge("orthant.segment.bytes", segmentBytes);
         registry.gauge("orthant.dirty.bytes", dirtyBytes);
@@ -31,6 +33,9 @@ final class ReplicaMetrics {
         leaderCount.set(replicas.stream().filter(Replica::isLeader).count());
         recoveringCount.set(replicas.stream()
                 .filter(replica -> replica.getRaft().isRecovering())
+                .count());
+        unverifiedCount.set(replicas.stream()
+                .filter(replica -> replica.getRaft().isUnverified())
                 .count());
         leaderlessCount.set(replicas.stream()
                 .filter(replica -> replica.getRaft().getLeaderId() == 0)

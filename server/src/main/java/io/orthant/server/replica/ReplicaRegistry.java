@@ -15,6 +15,12 @@ interface ReplicaRegistry extends LocalReplicas, Replica.Host {
 
     Replica createReplica(int replicaId, RangeState state, long term, StateLoss stateLoss);
 
+    /** Deletes the local replica of that range if {@code image} shows its removal, and has all that it has committed. */
+    void removeIfObsolete(RangeImage image);
+
+    /** @param descriptor shows the removal */
+    void deleteRemovedReplica(Replica replica, RangeDescriptor descriptor, boolean quarantinesFiles);
+
     /** Reports that a checkpoint of {@code replica} has finished. */
     void announceImage(Replica replica);
 }

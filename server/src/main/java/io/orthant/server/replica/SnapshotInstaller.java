@@ -2,7 +2,9 @@ package io.orthant.server.replica;
 
 import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.segment.SegmentSource;
+import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
+import io.orthant.server.replica.RecoveryMessages.LogPosition;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +24,7 @@ final class SnapshotInstaller {
     boolean needsSnapshot(SnapshotOffer offer) {
         RangeImage image = offer.image();
         RangeDescriptor descriptor = image.descriptor();
-        host.removeIfObsolete(descriptor);
+        host.removeIfObsolete(image);
         Replica replica = host.findReplica(descriptor.getRangeId());
         if (host.getStore().isRemoved(descriptor.getRangeId(), offer.recipientId())
                 || host.getStore().isPreserved(descriptor.getRangeId())) {
@@ -37,7 +39,23 @@ final class SnapshotInstaller {
         return replica.getRaft().getReplicaId() == offer.recipientId()
                 && replica.getPersistence().isDurable()
                 && !replica.hasUnfinishedSplit()
+                && !checkForDivergence(replica, offer)
                 && replica.getRaft().offerSnapshot(offer.senderTerm(), image.index(), image.term());
+    }
+
+    /** Returns whether the snapshot would overwrite committed entries that it lacks. That stops the range, unless the offer is stale. */
+    private static boolean checkForDivergence(Replica replica, SnapshotOffer offer) {
+        RangeImage image = offer.image();
+        RaftNode raft = replica.getRaft();
+        boolean isConflicting = image.index() > raft.getCommitIndex()
+                && TermHistory.readFrom(image)
+                        .lacksEntry(
+                                RemovalChecker.getCommittedEntry(replica),
+                                new LogPosition(image.term(), image.index()));
+        if (isConflicting && offer.senderTerm() >= raft.getTerm() && !replica.isLeader() && !raft.hasDiverged()) {
+            raft.handleDivergence(true);
+        }
+        return isConflicting;
     }
 
     /** Tells {@code callback} whether the files of {@code state} are in use now. */

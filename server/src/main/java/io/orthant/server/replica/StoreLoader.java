@@ -155,7 +155,7 @@ final class StoreLoader {
                                 image.positionOffset(),
                                 image.positionGaps(),
                                 peerPositions),
-                soleWitness,
+                soleWitness != null && soleWitness.isAwaited(),
                 replicas.values(),
                 isLogQuarantined);
     }

@@ -1,7 +1,6 @@
 package io.orthant.server.replica;
 
 import io.orthant.server.replica.LogRecords.NodeImage;
-import io.orthant.server.replica.LogRecords.SoleWitness;
 import io.orthant.server.wal.LogReader;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * What a start finds in the data directory.
  *
  * @param nodeImage null on an empty disk
+ * @param hasUnfinishedRebootWait a log of version 2 records that the node waited for a witness after a reboot
  */
 record StoredNode(
         LogReader.Content log,
         @Nullable NodeImage nodeImage,
-        @Nullable SoleWitness soleWitness,
+        boolean hasUnfinishedRebootWait,
         Collection<StoredReplica> replicas,
         boolean isLogQuarantined) {
     /** A quarantined log counts as one, since it no longer tells how many replicas it held. */

@@ -105,7 +105,8 @@ class HttpServerTest {
         accessControl = new AccessControl(tokens, false, address);
         auditLog = new AuditLog(directory.resolve("audit.log"));
         RequestRecorder recorder = new RequestRecorder(auditLog, metrics, Duration.ofMinutes(1));
-        dispatcher = new Dispatcher(endpoints, accessControl, () -> clusterId, recorder, budget, _ -> Runnable::run);
+        dispatcher = new Dispatcher(
+                endpoints, accessControl, () -> clusterId, recorder, budget, _ -> Runnable::run, error -> error);
         server = HttpServer.listen(address, null, dispatcher, metrics);
     }
 

@@ -182,12 +182,12 @@ class DiskFaultTest extends ReplicaHostFixture {
     }
 
     @Test
-    void rebootWithTwoWitnessesDoesNotWait() {
+    void rebootWithTwoWitnessesWaitsToo() {
         clusterNodeIds = List.copyOf(machines.keySet());
         copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
         stopNode("n4");
         restartNode("n2");
-        assertRangeServesWithoutFormerLeader();
+        assertRangeWaitsForFormerLeader();
     }
 
     @Test
@@ -202,16 +202,18 @@ class DiskFaultTest extends ReplicaHostFixture {
 
     @Test
     void waitingReplicaRecoversFromAMajorityWithoutItsWitness() {
-        stopNode("n3");
+        killNode("n3");
         addUsers(0, 10);
         simulation.runFor(Duration.ofSeconds(4));
         stopNode("n2");
         startNode("n3");
         changeMembers(0, "n2", "n3", "n4");
         stopNode("n1");
+        simulation.getNetwork().cutLink("n2", "n3");
+        simulation.getNetwork().cutLink("n2", "n4");
         startNode("n2");
-        simulation.runFor(Duration.ofSeconds(3));
-        assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
+        assertNoAttestation("n2");
+        simulation.getNetwork().healLinks();
         awaitCount(0, 10, "n2");
     }
 
@@ -220,6 +222,7 @@ class DiskFaultTest extends ReplicaHostFixture {
     @ValueSource(ints = {1, 19, 40})
     void divergedRangeStopsUntilTheLossIsAcceptedAndItsNodesKeepRunning(int laterUserCount) {
         restoreNode("n2", copyDiskAndWriteWithoutThirdReplica(Duration.ZERO), true);
+        trustDisks("n2");
         addUsers(0, laterUserCount);
         startNode("n1");
         List<String> nodeIds = List.of("n1", "n2", "n3");
@@ -232,22 +235,6 @@ class DiskFaultTest extends ReplicaHostFixture {
         acceptsDataLoss = true;
         nodeIds.forEach(this::restartNode);
         awaitCount(0, laterUserCount, "n1", "n2", "n3");
-    }
-
-    /**
-     * Stops n3, copies the disk of n2 after {@code copyDelay}, adds 20 users, and replaces the leader n1 by n3. So n3 knows no
-     * position that the returned copy lacks.
-     */
-    private SimulatedDisk.Image copyDiskAndWriteWithoutThirdReplica(Duration copyDelay) {
-        simulation.runFor(Duration.ofSeconds(3));
-        stopNode("n3");
-        simulation.runFor(copyDelay);
-        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
-        addUsers(0, 20);
-        simulation.runFor(Duration.ofSeconds(10));
-        stopNode("n1");
-        startNode("n3");
-        return oldDisk;
     }
 
     private void assertRangeWaitsForFormerLeader() {

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Drives replicas directly, without coordinators or placement. Range 0 starts on n1, its leader, n2 and n3. */
 abstract class ReplicaHostFixture {
-    static final RecordCodec CODEC = new RecordCodec(ReplicaMessages.TYPES);
+    static final RecordCodec CODEC = RecordCodec.createExtensible(ReplicaMessages.TYPES);
     static final Duration TIMEOUT = Duration.ofSeconds(90);
     static final long HEAP_BYTES = 512 << 10;
     static final int BATCH_HEADER_BYTES = 56;
@@ -119,6 +119,40 @@ abstract class ReplicaHostFixture {
         startNode(nodeId);
     }
 
+    /**
+     * Kills n3, copies the disk of n2 after {@code copyDelay}, adds 20 users, and replaces the leader n1 by n3. So n3 knows no
+     * position that the returned copy lacks.
+     */
+    SimulatedDisk.Image copyDiskAndWriteWithoutThirdReplica(Duration copyDelay) {
+        simulation.runFor(Duration.ofSeconds(3));
+        killNode("n3");
+        simulation.runFor(copyDelay);
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        addUsers(0, 20);
+        simulation.runFor(Duration.ofSeconds(10));
+        stopNode("n1");
+        startNode("n3");
+        return oldDisk;
+    }
+
+    /** Unlike {@link #stopNode}, this keeps the machine's memory. */
+    void killNode(String nodeId) {
+        machines.get(nodeId).killProcess();
+        hosts.remove(nodeId);
+    }
+
+    /** Takes the operator's step that ends the wait after a reboot, and then restarts the nodes without the option. */
+    void trustDisks(String... nodeIds) {
+        for (boolean hasOption : new boolean[] {true, false}) {
+            acceptsDataLoss = hasOption;
+            for (String nodeId : nodeIds) {
+                killNode(nodeId);
+                startNode(nodeId);
+            }
+            simulation.runFor(Duration.ofSeconds(7));
+        }
+    }
+
     /** The first frame starts the handshake, and the second carries the position. */
     void exchangePositions(String senderNodeId, String receiverNodeId) {
         for (int frameIndex = 0; frameIndex < 2; frameIndex++) {
@@ -158,6 +192,10 @@ abstract class ReplicaHostFixture {
     /** Stops the node, then splits off range 1 with 10 users. The 3,000 users of range 0 truncate its log. */
     void splitAndTruncateLogWithout(String nodeId) {
         stopNode(nodeId);
+        splitAndTruncateLog();
+    }
+
+    void splitAndTruncateLog() {
         simulation.runFor(Duration.ofSeconds(2));
         split(1);
         addUsers(0, 3000);

@@ -92,7 +92,8 @@ class ReplicaHostTest extends ReplicaHostFixture {
 
     @Test
     void replicaThatMissedASplitAndTheLogCompletesAMajority() {
-        splitAndTruncateLogWithout("n3");
+        killNode("n3");
+        splitAndTruncateLog();
         stopNode("n2");
         simulation.runFor(Duration.ofSeconds(3));
         startNode("n3");
@@ -116,7 +117,8 @@ class ReplicaHostTest extends ReplicaHostFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nodeWithOnlyTheRightHalfCompletesTheMajorityOfItsParent(boolean losesRightHalf) {
-        splitAndTruncateLogWithout("n3");
+        killNode("n3");
+        splitAndTruncateLog();
         // n2 stores the second split but not its commit index, and n3 gets ranges 0 and 2 but not range 1.
         Replica parent = hosts.get("n2").findReplica(1);
         long splitIndex = parent.getRaft().getLog().getLastIndex() + 1;
@@ -244,7 +246,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
     }
 
     @Test
-    void twoNodesWithTornLogsServeWithoutTheThird() {
+    void twoNodesWithTornLogsServeWithoutTheThirdOnceTheirDisksAreTrusted() {
         addUsers(0, 10);
         List.of("n1", "n2", "n3").forEach(this::stopNode);
         for (String nodeId : List.of("n2", "n3")) {
@@ -256,6 +258,10 @@ class ReplicaHostTest extends ReplicaHostFixture {
             });
             startNode(nodeId);
         }
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(List.of("n2", "n3"))
+                .allMatch(nodeId -> hosts.get(nodeId).findReplica(0).getRaft().isUnverified());
+        trustDisks("n2", "n3");
         assertThat(addUser(0, 10)).isEqualTo(Outcome.DONE);
         awaitCount(0, 11, "n2", "n3");
     }
@@ -311,7 +317,8 @@ class ReplicaHostTest extends ReplicaHostFixture {
 
         stopNode("n3");
         if (restartsAgain) {
-            restartNode("n2");
+            killNode("n2");
+            startNode("n2");
             simulation.runFor(Duration.ofSeconds(3));
         }
         exchangePositions("n2", "n4");

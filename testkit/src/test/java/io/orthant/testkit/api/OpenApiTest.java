@@ -72,7 +72,8 @@ class OpenApiTest {
                         core.getWrites(),
                         core.getTagOperations(),
                         null,
-                        backups),
+                        backups,
+                        core.getRebootWaitNotices()),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     }
 }

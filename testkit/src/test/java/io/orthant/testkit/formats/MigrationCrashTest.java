@@ -38,7 +38,7 @@ class MigrationCrashTest {
 
     /** Returns whether the start reached the operation at which the power fails. */
     private static boolean migrateWithPowerLoss(int operationNumber) throws IOException {
-        Simulation simulation = new Simulation(operationNumber, new RecordCodec(ReplicaMessages.TYPES));
+        Simulation simulation = new Simulation(operationNumber, RecordCodec.createExtensible(ReplicaMessages.TYPES));
         SimulatedMachine machine = simulation.addMachine("n1");
         extractArchive(machine);
         List<String> oldNames = machine.getDisk().listFiles().stream()

@@ -251,10 +251,15 @@ class MoveScenarioTest {
         scenario.simulation.getNetwork().isolateNode("n1");
         scenario.clients.beginUpdate(IdInterval.ALL).sendAttempt(leader, Duration.ofMillis(50));
         scenario.runForMillis(100);
-        leader.getMachine().cutPower();
+        leader.getMachine().killProcess();
         leader.start();
         scenario.runForMillis(2000);
         assertThat(leader.findReplica(0).attest().commitIndex()).isGreaterThan(commitIndex);
+
+        leader.getMachine().cutPower();
+        leader.start();
+        scenario.runForMillis(2000);
+        assertThat(leader.findReplica(0).attest()).isNull();
     }
 
     @Test

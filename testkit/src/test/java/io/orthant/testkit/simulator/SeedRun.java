@@ -29,7 +29,6 @@ final class SeedRun {
     private final RandomGenerator random;
     private final boolean checksRestores;
     private final boolean checksDataLoss;
-    private boolean hasUndetectableRollback;
 
     SeedRun(long seed, RunStatistics statistics) {
         this.statistics = statistics;
@@ -61,18 +60,6 @@ final class SeedRun {
 
     /** @throws AssertionError if a check fails or a node halts without an injected cause */
     void run() {
-        try {
-            runPhases();
-        } catch (AssertionError error) {
-            // Writes may then be lost and a range may stop, but a node that halts still fails the run.
-            if (!hasUndetectableRollback || !(error instanceof Violation || error.getCause() instanceof Violation)) {
-                throw error;
-            }
-            statistics.incrementCounter("violations after an undetectable rollback");
-        }
-    }
-
-    private void runPhases() {
         tracePhase("founding with " + settings);
         FaultInjector faults = new FaultInjector(cluster, statistics);
         if (random.nextInt(8) == 0) {
@@ -200,11 +187,8 @@ final class SeedRun {
         boolean hasLaggard = laggard != target && random.nextBoolean();
         boolean cutsPower = random.nextInt(4) == 0;
         boolean reboots = cutsPower || random.nextBoolean();
-        boolean hasLocalEvidence = loss != Loss.BLOCK_SNAPSHOT || !reboots;
-        RollbackObserver rollback = new RollbackObserver(simulation, target);
         if (hasLaggard || loss == Loss.BLOCK_SNAPSHOT || loss == Loss.ERASED_LOG) {
             runForUpTo(1);
-            rollback.markEndOfFaults();
             recoverUnderLoad(faults, workload);
         }
         if (hasLaggard) {
@@ -215,22 +199,10 @@ final class SeedRun {
         statistics.incrementCounter("loss " + loss);
         // After a power loss, the peers know of the target only what they had made durable.
         List<SimulatedNode> stoppedNodes = cutsPower ? cluster.getNodes() : reboots ? List.of(target) : List.of();
-        if (!hasLocalEvidence) {
-            rollback.observeEvidence(hasLaggard ? laggard.getNodeId() : null);
-        }
         stoppedNodes.forEach(node -> node.getMachine().cutPower());
         tokens.recordStateLoss(target);
         injector.restartWithLoss(loss, random);
         stoppedNodes.forEach(SimulatedNode::start);
-        if (!hasLocalEvidence) {
-            cluster.waitUntilNoDefect(
-                    () -> target.findCore().getReplicas().isStarted() ? null : "node " + target + " does not start",
-                    Duration.ofSeconds(30));
-            if (rollback.isUndetectable()) {
-                statistics.incrementCounter("undetectable rollbacks");
-                hasUndetectableRollback = true;
-            }
-        }
         if (hasLaggard) {
             cluster.separateNodes(List.of(target, laggard));
         }

@@ -55,13 +55,19 @@ class SplitScenarioTest {
         scenario.runForMillis(idleMillis);
         ReplicaStatus before = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         scenario.simulation.getNetwork().isolateNode("n3");
-        laggard.getMachine().cutPower();
+        laggard.getMachine().killProcess();
         laggard.start();
         scenario.runForMillis(3000);
         ReplicaStatus after = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         assertThat(after.term()).isEqualTo(before.term());
         assertThat(laggard.findReplica(RIGHT_RANGE_ID).attest().commitIndex()).isEqualTo(before.appliedIndex());
         assertThat(after.appliedIndex() == before.appliedIndex()).isEqualTo(isCommitIndexStored);
+
+        laggard.getMachine().cutPower();
+        laggard.start();
+        scenario.runForMillis(3000);
+        assertThat(laggard.findReplica(RIGHT_RANGE_ID).getStatus().term()).isEqualTo(before.term());
+        assertThat(laggard.findReplica(RIGHT_RANGE_ID).attest()).isNull();
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Restarts one node on an empty, corrupt, unreadable or old disk (I6). The caller keeps the limits of the guarantee: no other node
- * has lost state, and after a loss that leaves no local evidence, at most one peer is unreachable when the node starts.
+ * has lost state.
  */
 final class StateLossInjector {
     enum Loss {

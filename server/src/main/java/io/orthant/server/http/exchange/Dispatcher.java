@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class Dispatcher {
     private final RequestRecorder recorder;
     private final MemoryBudget budget;
     private final LongFunction<Executor> parsingExecutors;
+    private final UnaryOperator<OrthantException> errorExplainer;
     private final AtomicInteger activeRequestCount = new AtomicInteger();
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile boolean isDraining;
@@ -53,7 +55,8 @@ public final class Dispatcher {
             LongSupplier clusterId,
             RequestRecorder recorder,
             MemoryBudget budget,
-            LongFunction<Executor> parsingExecutors) {
+            LongFunction<Executor> parsingExecutors,
+            UnaryOperator<OrthantException> errorExplainer) {
         for (Endpoint endpoint : endpoints) {
             endpointsByPath
                     .computeIfAbsent(endpoint.path(), _ -> new TreeMap<>())
@@ -64,6 +67,7 @@ public final class Dispatcher {
         this.recorder = recorder;
         this.budget = budget;
         this.parsingExecutors = parsingExecutors;
+        this.errorExplainer = errorExplainer;
     }
 
     /** Makes each response close its connection, and returns whether all requests have ended within {@code timeout}. */
@@ -160,7 +164,13 @@ public final class Dispatcher {
                         .thenApplyAsync(
                                 value -> encodeResult(request, endpoint, value),
                                 isInline ? request.getConnectionExecutor() : blockingExecutor))
-                .exceptionally(failure -> JsonResponses.encodeFailure(failure, request.getParameters()));
+                .exceptionally(failure -> encodeFailure(request, failure));
+    }
+
+    /** Adds to the error what the node knows of its cause. */
+    Response.Buffered encodeFailure(Request request, Throwable failure) {
+        return JsonResponses.encodeFailure(
+                errorExplainer.apply(OrthantException.from(failure)), request.getParameters());
     }
 
     /** A client may leave a response unread for minutes. Only that of a read can be refused, since 429 denies any change. */

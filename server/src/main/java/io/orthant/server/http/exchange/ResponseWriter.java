@@ -123,7 +123,7 @@ final class ResponseWriter {
     private void abortStream(Response.Streamed response, Throwable failure) {
         response.stream().close();
         if (!isHeadWritten) {
-            writeBuffered(JsonResponses.encodeFailure(failure, request.getParameters()));
+            writeBuffered(dispatcher.encodeFailure(request, failure));
             return;
         }
         OrthantException error = JsonResponses.toError(failure);

@@ -1,0 +1,89 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Member;
+import io.orthant.server.replica.ReplicaMessages.RebootWait;
+import io.orthant.server.replica.ReplicaMessages.RebootWaitReport;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the replicas that stay unverified after a reboot. It tells all nodes whom they wait for, or ends the wait for the operator. */
+final class RebootWaitMonitor {
+    /** With a check each second, this outlasts an election among all members, which needs no operator and loses nothing. */
+    private static final int GRACE_CHECK_COUNT = 3;
+
+    /** Nodes that share a range send each other a frame after at most 2 s. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Replica.Host host;
+    private final RebootWaitNotices notices;
+    private final Supplier<List<String>> clusterNodeIds;
+    private final Map<Replica, Integer> checkCounts = new LinkedHashMap<>();
+
+    RebootWaitMonitor(Replica.Host host, RebootWaitNotices notices, Supplier<List<String>> clusterNodeIds) {
+        this.host = host;
+        this.notices = notices;
+        this.clusterNodeIds = clusterNodeIds;
+    }
+
+    /** Must be called each second. */
+    void checkReplicas(Collection<Replica> replicas, boolean trustsDisk) {
+        checkCounts
+                .keySet()
+                .removeIf(replica -> replica.isClosed() || !replica.getRaft().isUnverified());
+        List<RebootWait> waits = new ArrayList<>();
+        for (Replica replica : replicas) {
+            if (!replica.getRaft().isUnverified()) {
+                continue;
+            }
+            List<String> missingNodeIds = listMissingNodeIds(replica);
+            if (checkCounts.merge(replica, 1, Integer::sum) > GRACE_CHECK_COUNT && trustsDisk) {
+                replica.getRaft().trustDisk();
+                replica.scheduleFlush();
+            } else if (!missingNodeIds.isEmpty()) {
+                waits.add(new RebootWait(replica.getDescriptor().interval(), missingNodeIds));
+            }
+        }
+        if (!waits.isEmpty()) {
+            sendReport(new RebootWaitReport(waits));
+        }
+    }
+
+    /** Returns why {@code replica} has been waiting for several seconds, or null. */
+    @Nullable
+    String findCause(Replica replica) {
+        if (!replica.getRaft().isUnverified() || checkCounts.getOrDefault(replica, 0) <= GRACE_CHECK_COUNT) {
+            return null;
+        }
+        List<String> missingNodeIds = listMissingNodeIds(replica);
+        return missingNodeIds.isEmpty()
+                ? null
+                : RebootWaitNotices.describeWait(List.of(host.getEnvironment().nodeId()), missingNodeIds);
+    }
+
+    /** Any node may coordinate a request for these ranges. */
+    private void sendReport(RebootWaitReport report) {
+        String ownNodeId = host.getEnvironment().nodeId();
+        notices.recordReport(ownNodeId, report);
+        for (String nodeId : clusterNodeIds.get()) {
+            if (!nodeId.equals(ownNodeId)) {
+                host.getTransport().send(nodeId, Transport.Lane.BULK, report);
+            }
+        }
+    }
+
+    private List<String> listMissingNodeIds(Replica replica) {
+        return replica.getRaft().getLog().getLatestConfiguration().members().stream()
+                .map(Member::nodeId)
+                .filter(nodeId -> !nodeId.equals(host.getEnvironment().nodeId())
+                        && !host.getChannel().isResponsive(nodeId, SILENCE_NANOS))
+                .sorted()
+                .toList();
+    }
+}

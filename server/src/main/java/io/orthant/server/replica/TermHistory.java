@@ -1,0 +1,107 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.RaftLog;
+import io.orthant.raft.RaftNode;
+import io.orthant.server.replica.RecoveryMessages.LogPosition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes at which the term of a range's committed entries rose. It outlives the entries, so a replica that is far behind can
+ * still tell whether its own committed entries belong to that history. Any subset of the changes gives no false conflict.
+ */
+public record TermHistory(List<TermChange> changes) {
+    /** The key in the metadata of an image. It is stored, so a change needs a migration. */
+    private static final String KEY = "recovery/terms";
+
+    private static final int MAX_CHANGE_COUNT = 64;
+
+    /** The entry at {@code index} has {@code term}, and its predecessor has {@code previousTerm}. */
+    public record TermChange(long index, long previousTerm, long term) {}
+
+    public TermHistory {
+        changes = List.copyOf(changes);
+    }
+
+    static TermHistory readFrom(Map<String, String> plainMetadata) {
+        String text = plainMetadata.get(KEY);
+        return new TermHistory(
+                text == null
+                        ? List.of()
+                        : Arrays.stream(text.split(",", -1))
+                                .map(change -> Arrays.stream(change.split(":", -1))
+                                        .mapToLong(Long::parseLong)
+                                        .toArray())
+                                .map(values -> new TermChange(values[0], values[1], values[2]))
+                                .toList());
+    }
+
+    static TermHistory readFrom(@Nullable RangeImage image) {
+        return readFrom(
+                image == null
+                        ? Map.of()
+                        : ImageMetadata.copyOf(image.metadata()).getPlainEntries());
+    }
+
+    /** Returns the history through the commit index of {@code replica}. */
+    static TermHistory collect(Replica replica) {
+        RangeImage image = replica.getPersistence().getImage();
+        RaftLog log = replica.getRaft().getLog();
+        TermHistory history = readFrom(image);
+        long firstIndex = Math.max(log.getBaseIndex(), image == null ? 0 : image.index()) + 1;
+        for (long index = firstIndex; index <= replica.getRaft().getCommitIndex(); index++) {
+            history = history.withEntry(index, log.getTerm(index - 1), log.getTerm(index));
+        }
+        return history;
+    }
+
+    static Map<String, String> removeFrom(Map<String, String> plainMetadata) {
+        return new TermHistory(List.of()).writeTo(plainMetadata);
+    }
+
+    /** Returns a copy of {@code plainMetadata} that holds this history. */
+    Map<String, String> writeTo(Map<String, String> plainMetadata) {
+        String text = changes.stream()
+                .map(change -> change.index() + ":" + change.previousTerm() + ":" + change.term())
+                .collect(Collectors.joining(","));
+        Map<String, String> copy = new TreeMap<>(plainMetadata);
+        copy.compute(KEY, (_, _) -> text.isEmpty() ? null : text);
+        return Collections.unmodifiableMap(copy);
+    }
+
+    /** At the limit the oldest change goes, but last those of {@link RaftNode#trustDisk}, where a history is likeliest to fork. */
+    TermHistory withEntry(long index, long previousTerm, long term) {
+        if (term == previousTerm) {
+            return this;
+        }
+        List<TermChange> extended = new ArrayList<>(changes);
+        if (extended.size() >= MAX_CHANGE_COUNT) {
+            extended.remove(changes.stream()
+                    .filter(change -> change.term() - change.previousTerm() < RaftNode.MIN_SKIPPED_TERM_COUNT)
+                    .findFirst()
+                    .orElse(changes.getFirst()));
+        }
+        extended.add(new TermChange(index, previousTerm, term));
+        return new TermHistory(extended);
+    }
+
+    /** Returns whether this history, which ends at {@code lastEntry}, certainly lacks {@code entry}. */
+    boolean lacksEntry(LogPosition entry, LogPosition lastEntry) {
+        return entry.index() > lastEntry.index()
+                || areIncompatible(entry, lastEntry.index(), lastEntry.term())
+                || changes.stream()
+                        .anyMatch(change -> areIncompatible(entry, change.index(), change.term())
+                                || areIncompatible(entry, change.index() - 1, change.previousTerm()));
+    }
+
+    /** Terms never fall within one log. */
+    private static boolean areIncompatible(LogPosition entry, long index, long term) {
+        return (index <= entry.index() && term > entry.term()) || (index >= entry.index() && term < entry.term());
+    }
+}

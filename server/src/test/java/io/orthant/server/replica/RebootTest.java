@@ -1,0 +1,234 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
+import io.orthant.client.OrthantException;
+import io.orthant.server.simulated.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Reboots after which no reachable node has evidence of a rollback. {@link #stopNode} clears the machine's memory. */
+class RebootTest extends ReplicaHostFixture {
+    private static final List<String> MEMBER_NODE_IDS = List.of("n1", "n2", "n3");
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void rolledBackReplicaFormsNoMajorityWithALaggingOne(int copyDelaySeconds) {
+        clusterNodeIds = List.copyOf(machines.keySet());
+        SimulatedDisk.Image oldDisk = copyDiskAndWriteWithoutThirdReplica(Duration.ofSeconds(copyDelaySeconds));
+        stopNode("n4");
+        restoreNode("n2", oldDisk, true);
+        assertRangeIsUnavailable();
+
+        startNode("n1");
+        awaitCount(0, 20, "n1", "n2", "n3");
+    }
+
+    /** The leader loses power before it has stored the position of n2, so only its Raft log has the evidence. */
+    @Test
+    void answerOfANodeDoesNotReplaceTheVoteOfItsReplica() {
+        simulation.runFor(Duration.ofSeconds(3));
+        stopNode("n3");
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        addUsers(0, 1);
+        stopNode("n1");
+        restoreNode("n2", oldDisk, true);
+        dropEnvelopes((receiverNodeId, _) -> receiverNodeId.equals("n1"));
+        startNode("n1");
+        startNode("n3");
+        assertRangeIsUnavailable();
+
+        dropEnvelopes((_, _) -> false);
+        awaitCount(0, 1, "n1", "n2", "n3");
+    }
+
+    @Test
+    void rebootOfAllMembersNeedsNoNodeOutsideTheRange() {
+        clusterNodeIds = List.copyOf(machines.keySet());
+        addUsers(0, 20);
+        List.copyOf(machines.keySet()).forEach(this::stopNode);
+        MEMBER_NODE_IDS.forEach(this::startNode);
+        awaitCount(0, 20, "n1", "n2", "n3");
+    }
+
+    @Test
+    void errorOfAnyNodeAndGaugeShowTheWait() {
+        clusterNodeIds = List.copyOf(machines.keySet());
+        changeMembers(0, "n1", "n2", "n3");
+        split(1);
+        changeMembers(1, "n2", "n3", "n4");
+        stopNode("n1");
+        restartNode("n2");
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(explainError("n4", 0)).contains("wait for nodes [n1]", "restart nodes [n2] with --accept-data-loss");
+        assertThat(explainError("n4", 1)).isEqualTo("no majority");
+        assertThat(getUnverifiedCount("n2")).isOne();
+
+        startNode("n1");
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(explainError("n4", 0)).isEqualTo("no majority");
+        assertThat(getUnverifiedCount("n2")).isZero();
+    }
+
+    @Test
+    void operatorEndsTheWaitOfARightHalfWhoseSplitWasSkipped() {
+        splitAndTruncateLogWithout("n3");
+        dropEnvelopes((receiverNodeId, envelope) -> receiverNodeId.equals("n3") && envelope.rangeId() == 1);
+        startNode("n3");
+        awaitCount(0, 3000, "n3");
+        stopNode("n1");
+        dropEnvelopes((_, _) -> false);
+        acceptsDataLoss = true;
+        restartNode("n3");
+        awaitCount(1, 10, "n2", "n3");
+    }
+
+    @Test
+    void operatorsWordLosesNothingWhileAllMembersAreUp() {
+        simulation.runFor(Duration.ofSeconds(3));
+        stopNode("n3");
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        addUsers(0, 1);
+        stopNode("n1");
+        acceptsDataLoss = true;
+        restoreNode("n2", oldDisk, true);
+        startNode("n1");
+        startNode("n3");
+        awaitCount(0, 1, "n1", "n2", "n3");
+    }
+
+    @Test
+    void snapshotDoesNotOverwriteTheLastCopyOfAcknowledgedWrites() {
+        continueFromRolledBackDisk();
+        // These writes trim the leader's log, and the elections exceed the length of the term history.
+        addUsers(0, 3000);
+        for (int electionIndex = 0; electionIndex < 70; electionIndex++) {
+            String successorNodeId = hosts.get("n2").findReplica(0).isLeader() ? "n3" : "n2";
+            List.of("n2", "n3")
+                    .forEach(nodeId -> hosts.get(nodeId).findReplica(0).transferLeadership(successorNodeId));
+            simulation.runFor(Duration.ofMillis(300));
+        }
+        addUsers(0, 3000);
+        startNode("n1");
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(countUsers("n1")).isEqualTo(20);
+        MEMBER_NODE_IDS.forEach(
+                nodeId -> assertThat(hosts.get(nodeId).findReplica(0).getRaft().hasDiverged())
+                        .isTrue());
+
+        acceptsDataLoss = true;
+        MEMBER_NODE_IDS.forEach(this::restartNode);
+        awaitCount(0, 3000, "n1", "n2", "n3");
+    }
+
+    @Test
+    void removalDoesNotDeleteTheLastCopyOfAcknowledgedWrites() {
+        continueFromRolledBackDisk();
+        addUsers(0, 40);
+        changeMembers(0, "n2", "n3", "n4");
+        startNode("n1");
+        simulation.runFor(Duration.ofSeconds(10));
+        hosts.get("n1").removeIfObsolete(hosts.get("n2").findReplica(0).getDescriptor());
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(hosts.get("n1").findReplica(0)).isNotNull();
+        assertThat(countUsers("n1")).isEqualTo(20);
+        assertThat(hosts.get("n1").findReplica(0).attest()).isNull();
+
+        acceptsDataLoss = true;
+        restartNode("n1");
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n1").findReplica(0)).isNull();
+    }
+
+    @Test
+    void routeDeletesAnOutdatedReplicaOnceAMemberHasConfirmedItsHistory() {
+        addUsers(0, 20);
+        stopNode("n3");
+        changeMembers(0, "n1", "n2", "n4");
+        dropEnvelopes((_, envelope) -> envelope.senderId() == 3);
+        startNode("n3");
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(hosts.get("n3").findReplica(0)).isNotNull();
+
+        hosts.get("n3").removeIfObsolete(hosts.get("n1").findReplica(0).getDescriptor());
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(hosts.get("n3").findReplica(0)).isNull();
+        assertThat(listFiles("n3", SegmentFiles.QUARANTINE_PREFIX)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing outside the disk survives the reboot", withExceptions = AssertionError.class)
+    void onlyReplicaRefusesToServeFromARolledBackDisk() {
+        changeMembers(0, "n1");
+        assertRollbackIsDetected(List.of("n1"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing outside the disks survives the reboots", withExceptions = AssertionError.class)
+    void replicasRefuseToServeFromDisksThatWereRolledBackTogether() {
+        assertRollbackIsDetected(MEMBER_NODE_IDS);
+    }
+
+    /** Rolls back all disks of the cluster. */
+    private void assertRollbackIsDetected(List<String> replicaNodeIds) {
+        simulation.runFor(Duration.ofSeconds(3));
+        Map<String, SimulatedDisk.Image> oldDisks = machines.keySet().stream()
+                .collect(Collectors.toMap(
+                        nodeId -> nodeId, nodeId -> getDisk(nodeId).copyImage()));
+        addUsers(0, 20);
+        machines.keySet().forEach(this::stopNode);
+        machines.keySet().forEach(nodeId -> restoreNode(nodeId, oldDisks.get(nodeId), true));
+        simulation.runFor(Duration.ofSeconds(10));
+        replicaNodeIds.forEach(
+                nodeId -> assertThat(hosts.get(nodeId).findReplica(0).attest()).isNull());
+    }
+
+    /** The operator wrongly vouches for the disk of n2, so only the stopped n1 has the first 20 users. */
+    private void continueFromRolledBackDisk() {
+        SimulatedDisk.Image oldDisk = copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
+        restoreNode("n2", oldDisk, true);
+        trustDisks("n2", "n3");
+    }
+
+    private void assertRangeIsUnavailable() {
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
+        assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
+    }
+
+    private long countUsers(String nodeId) {
+        return Evaluator.getForCurrentThread()
+                .count(PLAN, hosts.get(nodeId).findReplica(0).getView().data(), IdInterval.ALL);
+    }
+
+    private String explainError(String nodeId, long rangeId) {
+        FailedRange failed = new FailedRange(rangeId * CHUNK_SIZE, (rangeId + 1) * CHUNK_SIZE, null);
+        return hosts.get(nodeId)
+                .getRebootWaitNotices()
+                .explainError(new OrthantException(ErrorCode.RANGE_UNAVAILABLE, "no majority", List.of(failed)))
+                .getDetail();
+    }
+
+    private double getUnverifiedCount(String nodeId) {
+        return processes
+                .get(nodeId)
+                .getEnvironment()
+                .metrics()
+                .get("orthant.replicas.unverified")
+                .gauge()
+                .value();
+    }
+}
