@@ -26,6 +26,12 @@ public final class Leader implements Role {
 
     /** A member that missed five heartbeats is treated as down. */
     private static final int LIVE_TICKS = 5 * RaftNode.HEARTBEAT_TICKS;
+
+    /** Far above the fsync of a busy disk. */
+    private static final int STALL_TICKS = 10 * LIVE_TICKS;
+
+    /** A member stores no entry while it receives a snapshot. */
+    private static final int SNAPSHOT_STALL_TICKS = 12 * STALL_TICKS;
     /** Above the longest election timeout: stepping down earlier would not get the group a new leader sooner. */
     private static final int CHECK_QUORUM_TICKS = 2 * RaftNode.ELECTION_TICKS;
 
@@ -91,6 +97,14 @@ public final class Leader implements Role {
     public boolean isLive(int replicaId) {
         Progress progress = progresses.get(replicaId);
         return progress == null ? replicaId == node.getReplicaId() : progress.silentTicks < LIVE_TICKS;
+    }
+
+    /** Returns whether waiting for the member helps. One on a stalled disk is live, since it answers heartbeats. */
+    public boolean isAdvancing(int replicaId) {
+        Progress progress = progresses.get(replicaId);
+        return isLive(replicaId)
+                && (progress == null
+                        || progress.stalledTicks < (progress.needsSnapshot ? SNAPSHOT_STALL_TICKS : STALL_TICKS));
     }
 
     /** Returns whether the member is live, is not recovering, and has committed all but the last moment's entries. */
@@ -163,6 +177,10 @@ public final class Leader implements Role {
         boolean isHeartbeatDue = elapsedTicks % RaftNode.HEARTBEAT_TICKS == 0;
         for (Progress progress : progresses.values()) {
             progress.silentTicks = Math.min(progress.silentTicks + 1, Progress.NEVER_RESPONDED);
+            boolean isStalled =
+                    progress.matchIndex == progress.stalledIndex && progress.matchIndex < node.getCommitIndex();
+            progress.stalledTicks = isStalled ? Math.min(progress.stalledTicks + 1, SNAPSHOT_STALL_TICKS) : 0;
+            progress.stalledIndex = progress.matchIndex;
             progress.isHeartbeatDue |= progress.isProbing && elapsedTicks < LIVE_TICKS;
             if (isHeartbeatDue) {
                 progress.scheduleHeartbeat();

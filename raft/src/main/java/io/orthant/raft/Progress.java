@@ -15,6 +15,11 @@ final class Progress {
     long echoedRound;
     int silentTicks = NEVER_RESPONDED;
 
+    /** The ticks for which the member has been behind without storing an entry, and its matchIndex when they began. */
+    int stalledTicks;
+
+    long stalledIndex;
+
     /** The end of the common log is unknown, so only empty appends are sent. */
     boolean isProbing = true;
 

@@ -34,11 +34,16 @@ final class NodeTracker {
 
     private static final long MAX_LEADER_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(80);
 
+    /** How long repair prefers other targets after a move has timed out. */
+    private static final long FAILED_MOVE_NANOS = TimeUnit.MINUTES.toNanos(30);
+
     private static final class NodeEntry {
         long bootId;
         long lastReportNanos;
         long leaderBackoffNanos;
         long leaderBackoffEndNanos;
+        int failedMoveCount;
+        long lastFailedMoveNanos;
 
         /** A report with this node's ID from another address, while this node still counts as running. */
         @Nullable
@@ -176,7 +181,26 @@ final class NodeTracker {
         NodeInfo node = directory.findNode(nodeId);
         boolean acceptsLeadership = environment.loop().getNanoTime() - getEntry(nodeId).leaderBackoffEndNanos >= 0;
         return new NodeFacts(
-                nodeId, node == null ? "" : node.zone(), getCondition(nodeId), acceptsLeadership, usedMoveSlots);
+                nodeId,
+                node == null ? "" : node.zone(),
+                getCondition(nodeId),
+                acceptsLeadership,
+                usedMoveSlots,
+                countFailedMoves(nodeId));
+    }
+
+    /** A node can report, and still be unable to store a replica or to reach its sender. */
+    void recordFailedMove(String targetNodeId) {
+        NodeEntry entry = getEntry(targetNodeId);
+        entry.failedMoveCount = countFailedMoves(targetNodeId) + 1;
+        entry.lastFailedMoveNanos = environment.loop().getNanoTime();
+    }
+
+    private int countFailedMoves(String nodeId) {
+        NodeEntry entry = getEntry(nodeId);
+        return environment.loop().getNanoTime() - entry.lastFailedMoveNanos < FAILED_MOVE_NANOS
+                ? entry.failedMoveCount
+                : 0;
     }
 
     int countActiveNodes() {

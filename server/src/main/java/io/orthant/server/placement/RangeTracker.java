@@ -172,6 +172,11 @@ final class RangeTracker {
             if (hasLostTarget || now - range.assignmentDeadlineNanos > 0) {
                 LOGGER.info("Cancelling {}: {}", assignment, hasLostTarget ? "a target is not up" : "timeout");
                 nodes.backOffLeadership(assignment.leaderNodeId());
+                if (!hasLostTarget) {
+                    assignment.voterNodeIds().stream()
+                            .filter(nodeId -> !voters.contains(nodeId))
+                            .forEach(nodes::recordFailedMove);
+                }
                 // A range that has reached its group stays there, whichever member leads it.
                 range.wasPlaced &= assignment.reason() != Reason.FIRST_PLACEMENT || !range.isMoving();
                 range.assignment = null;

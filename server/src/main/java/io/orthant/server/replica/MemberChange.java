@@ -151,7 +151,7 @@ final class MemberChange {
         long index = term.raft().getLog().getLatestConfigurationIndex();
         return configuration.getVoters().stream()
                 .map(Member::replicaId)
-                .allMatch(voterId -> !leader.isLive(voterId) || leader.hasCommitted(voterId, index));
+                .allMatch(voterId -> !leader.isAdvancing(voterId) || leader.hasCommitted(voterId, index));
     }
 
     private boolean hasInSyncQuorum(Configuration configuration) {

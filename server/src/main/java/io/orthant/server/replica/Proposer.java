@@ -165,7 +165,7 @@ final class Proposer {
         // A lagging follower would miss the split and then need a snapshot of each half.
         boolean isSettled = configuration.members().stream()
                 .allMatch(member -> member.isVoter()
-                        && (leader.isInSync(member.replicaId()) || !leader.isLive(member.replicaId())));
+                        && (leader.isInSync(member.replicaId()) || !leader.isAdvancing(member.replicaId())));
         if (atId <= descriptor.interval().firstId()
                 || atId > descriptor.interval().lastId()
                 || Long.numberOfTrailingZeros(atId) < IdInterval.CHUNK_BITS) {

@@ -6,8 +6,19 @@ package io.orthant.server.placement.policy;
  * @param zone empty if the node shares a failure domain with no other
  * @param acceptsLeadership false for a while after the node has started or has lost a leadership by itself
  * @param usedMoveSlots the sum of {@link ClusterModel#getMoveSlots} over the moves in which it sends or receives
+ * @param failedMoveCount the recent moves to it that timed out
  */
-public record NodeFacts(String nodeId, String zone, Condition condition, boolean acceptsLeadership, int usedMoveSlots) {
+public record NodeFacts(
+        String nodeId,
+        String zone,
+        Condition condition,
+        boolean acceptsLeadership,
+        int usedMoveSlots,
+        int failedMoveCount) {
+    public NodeFacts(String nodeId, String zone, Condition condition, boolean acceptsLeadership, int usedMoveSlots) {
+        this(nodeId, zone, condition, acceptsLeadership, usedMoveSlots, 0);
+    }
+
     public enum Condition {
         ACTIVE,
         /** Keeps its replicas and receives none. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for one more replica of a range: another zone first, then its cell, low load and existing peers. */
+/** Chooses the node for one more replica of a range: no failed moves first, then another zone, its cell, low load and existing peers. */
 final class TargetSelector {
     /**
      * A node that shares a range or a group with a voter is preferred to one with this fraction of the mean load less. So the
@@ -26,9 +26,16 @@ final class TargetSelector {
         NodeModel best = null;
         double bestScore = 0;
         int minZonePeers = Integer.MAX_VALUE;
+        int minFailedMoveCount = model.activeNodes.stream()
+                .filter(node -> !otherVoters.contains(node))
+                .mapToInt(node -> node.facts.failedMoveCount())
+                .min()
+                .orElse(0);
         for (NodeModel node : model.activeNodes) {
             int zonePeers = node.countZonePeers(otherVoters);
-            if (zonePeers > minZonePeers || otherVoters.contains(node)) {
+            if (zonePeers > minZonePeers
+                    || otherVoters.contains(node)
+                    || node.facts.failedMoveCount() > minFailedMoveCount) {
                 continue;
             }
             if (zonePeers < minZonePeers) {
