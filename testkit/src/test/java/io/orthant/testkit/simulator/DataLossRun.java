@@ -116,6 +116,10 @@ final class DataLossRun {
             survivors.forEach(DataLossRun::copyDisk);
         }
         simulation.getNetwork().healLinks();
+        // The node with the newest log may be the last to return.
+        if (random.nextBoolean()) {
+            simulation.getNetwork().isolateNode(survivors.getLast().getNodeId());
+        }
         runForUpTo(3000);
         lostNodes.forEach(node -> node.restart(true));
         if (random.nextBoolean()) {
@@ -123,6 +127,7 @@ final class DataLossRun {
         }
         runForUpTo(6000);
         faults.stop();
+        simulation.getNetwork().healLinks();
         scheduler.stop();
         operator.stop();
         cluster.waitUntilRecovered();
