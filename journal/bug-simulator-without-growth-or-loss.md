@@ -23,11 +23,16 @@ beforehand. No violation is discarded afterwards.
 
 ## Tests
 
-`testkit/plant-bugs` prints the first seed that finds each bug:
+The simulator finds each of these planted bugs. The seeds change with every change of a message:
 
 | Planted bug | Seed | Check |
 |---|---|---|
 | `third-voter-replaces-second` | 609 | `DIVERGENCE` |
-| `loss-reissues-operation-ids` | 50 | `LIVENESS` |
+| `loss-reissues-operation-ids` | 42 | `LIVENESS` |
 | `loss-forgets-split` | 50 | `LIVENESS` |
-| `loss-repeats-metadata-versions` | 194 | `LIVENESS` |
+| `loss-repeats-metadata-versions` | 202 | `LIVENESS` |
+| `loss-ignores-silent-node` | 114 | `LIVENESS` |
+| `loss-keeps-staged-copy` | 802 | `LIVENESS` |
+
+With the fixes, 600 seeds of growth and 1,000 of accepted losses passed. A planted bug that let a candidate ignore a newer log survived 300 such seeds, since
+the routes delete a removed replica anyway. It was dropped; the learner scenario covers that rule.
