@@ -334,6 +334,7 @@ paths:
                 required: [dropped_count]
                 properties:
                   dropped_count: { type: integer, minimum: 0 }
+                  repeated: { type: boolean, description: Present if another attempt has committed the drop. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/users/delete:

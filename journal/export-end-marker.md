@@ -22,4 +22,5 @@ Only the last was built.
 The marker is the same for both formats, so a reader that only stores the bytes needs no Roaring parser. It starts with a
 tab, which no line of IDs contains. The Python client fetches a truncated part again; the Java client throws.
 
-A program that calls `/v1/export` without the field, behind such a proxy, still cannot tell.
+A program that calls `/v1/export` without the field, behind such a proxy, still cannot tell, unless the node
+[sees the proxy and refuses](bug-raw-export-truncation.md).

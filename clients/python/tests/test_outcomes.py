@@ -109,6 +109,11 @@ def test_takes_no_foreign_response_as_success(connect: Callable[..., Client], pa
             call()
 
 
+def test_reports_an_unknown_count_for_a_repeated_drop(connect: Callable[..., Client]) -> None:
+    client = connect(lambda number, path, body: iter([encode_response(200, {"dropped_count": 0, "repeated": True})]))
+    assert client.drop_prefix("a") is None
+
+
 def test_skips_interim_responses(connect: Callable[..., Client]) -> None:
     blocks = [b"HTTP/1.1 102 Processing\r\n\r\n" * 2, encode_response(200, {"count": 7})]
     assert connect(lambda number, path, body: iter(blocks)).count("a") == 7

@@ -296,17 +296,17 @@ class Client:
         """Delete a tag. Its users stay known."""
         self._send_drop(tag=tag)
 
-    def drop_tags(self, tags: Iterable[str]) -> int:
-        """Delete all of ``tags`` or none, and return how many existed."""
+    def drop_tags(self, tags: Iterable[str]) -> int | None:
+        """Delete all of ``tags`` or none, and return how many existed, or None if only a retry was answered."""
         return self._send_drop(tags=_list_tag_names(tags))
 
-    def drop_prefix(self, prefix: str) -> int:
-        """Delete every tag that starts with ``prefix``, and return their number."""
+    def drop_prefix(self, prefix: str) -> int | None:
+        """Delete every tag that starts with ``prefix``, and return their number like ``drop_tags``."""
         return self._send_drop(prefix=prefix)
 
-    def _send_drop(self, **fields: Any) -> int:
+    def _send_drop(self, **fields: Any) -> int | None:
         response = self._write("/v1/tags/drop", Kind.BULK_WRITE, **fields)
-        return int(response["dropped_count"])
+        return None if response.get("repeated") else int(response["dropped_count"])
 
     def delete_users(self, user_ids: Iterable[SupportsIndex | str], *, suppress: bool = False) -> None:
         """Remove users from every tag and from ``ALL``. With ``suppress``, the cluster ignores later adds of them."""

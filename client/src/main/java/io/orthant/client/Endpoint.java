@@ -19,6 +19,9 @@ final class Endpoint {
     /** Null until discovery has reported one. */
     volatile @Nullable String zone;
 
+    /** Whether the latest discovery has reported the node as down or dead. */
+    volatile boolean isListedDown;
+
     private volatile boolean isSuspected;
     private boolean isCheckPending;
     private long checkStartNanos;

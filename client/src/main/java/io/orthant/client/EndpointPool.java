@@ -19,9 +19,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Chooses the node for each attempt: the configured URLs in turn, and discovered nodes when those fail. Thread-safe. */
 final class EndpointPool {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EndpointPool.class);
+
     /** Hedges go to this many discovered nodes, so that their connections stay open in a cluster of any size. */
     private static final int FALLBACK_SPREAD = 3;
 
@@ -93,7 +97,8 @@ final class EndpointPool {
     /** Returns all known nodes in turn, healthy ones if possible, to spread bulk transfers. */
     Endpoint chooseAny() {
         List<Endpoint> all = new ArrayList<>(configured);
-        all.addAll(discovered);
+        // An import is not hedged, so a hung node would stall it for minutes.
+        discovered.stream().filter(endpoint -> !endpoint.isListedDown).forEach(all::add);
         int index = turn.getAndIncrement() & Integer.MAX_VALUE;
         return Objects.requireNonNullElse(
                 scan(all, index, List.of(), Requirement.HEALTHY), all.get(index % all.size()));
@@ -130,8 +135,10 @@ final class EndpointPool {
     synchronized void setMembers(List<NodeInfo> nodes) {
         Map<URI, NodeInfo> nodesByUrl = new HashMap<>();
         for (NodeInfo node : nodes) {
-            if (!node.httpUrl().isEmpty()) {
+            try {
                 nodesByUrl.put(ClientBuilder.parseUrl(node.httpUrl()), node);
+            } catch (IllegalArgumentException e) {
+                LOGGER.debug("discovery skips node {}", node.nodeId(), e);
             }
         }
         // A URL with another scheme could send the token in clear text.
@@ -150,6 +157,7 @@ final class EndpointPool {
         Stream.concat(configured.stream(), members.stream()).forEach(endpoint -> {
             NodeInfo node = nodesByUrl.get(endpoint.url);
             endpoint.zone = node == null || "".equals(node.zone()) ? null : node.zone();
+            endpoint.isListedDown = node != null && ("down".equals(node.state()) || "dead".equals(node.state()));
         });
         discovered = List.copyOf(members);
     }

@@ -348,19 +348,20 @@ public final class OrthantClient implements AutoCloseable {
                 body -> Bodies.parse(body, DropResponse.class));
     }
 
-    /** Drops all of {@code tags} or none, and returns how many existed. */
+    /** Drops all of {@code tags} or none, and returns how many existed, or {@link DropResponse#UNKNOWN_COUNT} after a retry. */
     public int dropTags(List<String> tags) {
         return sendDrop(json -> Bodies.writeStrings(json, "tags", tags));
     }
 
-    /** Drops every tag that starts with {@code prefix}, and returns their number. */
+    /** Drops every tag that starts with {@code prefix}, and returns their number like {@link #dropTags}. */
     public int dropPrefix(String prefix) {
         return sendDrop(json -> json.writeStringField("prefix", prefix));
     }
 
     private int sendDrop(Bodies.FieldWriter fields) {
-        return Bodies.parse(await(sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, fields)), DropResponse.class)
-                .droppedCount();
+        DropResponse response =
+                Bodies.parse(await(sendWrite("/v1/tags/drop", RequestKind.BULK_WRITE, fields)), DropResponse.class);
+        return response.repeated() ? DropResponse.UNKNOWN_COUNT : response.droppedCount();
     }
 
     /** Removes users from every tag and from {@code ALL}. */

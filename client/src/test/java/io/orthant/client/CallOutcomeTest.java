@@ -2,6 +2,7 @@ package io.orthant.client;
 
 import static io.orthant.client.StubNode.respond;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orthant.client.api.ImportFormat;
@@ -14,7 +15,6 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -192,7 +192,14 @@ class CallOutcomeTest extends StubNodeFixture {
 
                 result.cancel(true);
 
-                assertThat(countBytes(input, body.length)).isLessThan(body.length);
+                // Urgent data is no response, and fails once the client has reset the connection.
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                socket.sendUrgentData(0);
+                                Thread.sleep(10);
+                            }
+                        })
+                        .isInstanceOf(IOException.class);
             }
         }
     }
@@ -243,26 +250,17 @@ class CallOutcomeTest extends StubNodeFixture {
         assertThat(request.get("timeout_ms").asLong()).isGreaterThan(500_000);
     }
 
+    @Test
+    void reportsAnUnknownCountForARepeatedDrop() throws IOException {
+        StubNode node = startNode(respond(200, "{\"dropped_count\": 0, \"repeated\": true}"));
+
+        assertThat(connect(node).dropPrefix("a")).isEqualTo(-1);
+    }
+
     private static OrthantClient connectToSocket(ServerSocket listener) {
         return OrthantClient.builder()
                 .urls("http://127.0.0.1:" + listener.getLocalPort())
                 .discovery(false)
                 .build();
-    }
-
-    private static long countBytes(InputStream input, long limit) throws IOException {
-        long byteCount = 0;
-        byte[] buffer = new byte[1 << 16];
-        try {
-            for (int length = 0; length >= 0; length = input.read(buffer)) {
-                byteCount += length;
-                if (byteCount >= limit) {
-                    break;
-                }
-            }
-        } catch (SocketException expected) {
-            // The client has reset the connection.
-        }
-        return byteCount;
     }
 }

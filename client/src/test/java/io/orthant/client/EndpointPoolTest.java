@@ -18,6 +18,19 @@ class EndpointPoolTest {
     private final List<Endpoint> probedEndpoints = new ArrayList<>();
 
     @Test
+    void importsAvoidANodeThatIsListedAsDownOrHasAnInvalidUrl() {
+        EndpointPool pool = new EndpointPool(List.of(URI.create("http://a")), probedEndpoints::add);
+
+        pool.setMembers(List.of(
+                new NodeInfo("b", "http://b", "down", null),
+                new NodeInfo("c", "http://c_1", "up", null),
+                new NodeInfo("d", "http://d", "up", null)));
+
+        assertThat(IntStream.range(0, 6).mapToObj(index -> pool.chooseAny().url.getHost()))
+                .containsOnly("a", "d");
+    }
+
+    @Test
     void secondAttemptGoesToAnotherZone() {
         EndpointPool pool = createPool();
 

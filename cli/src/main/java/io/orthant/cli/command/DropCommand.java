@@ -2,7 +2,10 @@ package io.orthant.cli.command;
 
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.DropResponse;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -10,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "drop", description = "Delete tags and print their number. Their users stay known.")
-public final class DropCommand implements Runnable {
+public final class DropCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TAG")
     private List<String> tags = List.of();
 
@@ -21,7 +24,7 @@ public final class DropCommand implements Runnable {
     private ConnectionOptions connection = new ConnectionOptions();
 
     @Override
-    public void run() {
+    public Integer call() throws IOException {
         if (tags.isEmpty() == (prefix == null)) {
             throw new IllegalArgumentException("pass either tag names or --prefix");
         }
@@ -30,8 +33,15 @@ public final class DropCommand implements Runnable {
             if (prefix != null) {
                 requireLiteralPrefix(client, prefix);
             }
-            System.out.println(prefix == null ? client.dropTags(tags) : client.dropPrefix(prefix));
+            int droppedCount = prefix == null ? client.dropTags(tags) : client.dropPrefix(prefix);
+            if (droppedCount == DropResponse.UNKNOWN_COUNT) {
+                System.err.println(
+                        "orthant: the tags are dropped; their number is unknown, since the request was retried");
+            } else {
+                Terminal.printCount(droppedCount);
+            }
         }
+        return 0;
     }
 
     /** Refuses a prefix that was probably meant as a pattern, and would silently match nothing. */

@@ -180,6 +180,28 @@ class StagedCommitScenarioTest {
     }
 
     @Test
+    void retryOfACommittedSaveNamesItsUnknownTags() {
+        WriteOptions request = new WriteOptions("producer", 1, OPTIONS.timeout());
+        for (String nodeId : List.of("n5", "n6")) {
+            assertThat(awaitResult(getCore(nodeId)
+                                    .getTagOperations()
+                                    .saveTag("target", "small AND NOT typo", true, request))
+                            .unknownTags())
+                    .containsExactly("typo");
+        }
+    }
+
+    @Test
+    void retryOfACommittedDropReportsAnUnknownCount() {
+        WriteOptions request = new WriteOptions("producer", 1, OPTIONS.timeout());
+        TagSet targets = TagSet.ofName("small");
+        assertThat(awaitResult(getCore("n5").getTagOperations().dropTags(targets, request)))
+                .isOne();
+        assertThat(awaitResult(getCore("n6").getTagOperations().dropTags(targets, request)))
+                .isEqualTo(-1);
+    }
+
+    @Test
     void retryOfAnAbortedSaveTakesEffect() {
         WriteOptions request = new WriteOptions("producer", 1, OPTIONS.timeout());
         dropStepsForRightHalf(TagStep.Stage.class);

@@ -6,6 +6,7 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
@@ -97,17 +98,24 @@ public final class TagCoordinator {
                         .thenCompose(isOwnCommit -> isOwnCommit
                                 ? CompletableFuture.completedFuture(stagedCount)
                                 : countSavedTag(tag, transaction.getRemainingTimeout())))
+                .thenCompose(count -> allowsUnknownTags && !transaction.isAdmitted()
+                        // An earlier attempt has committed, so this one has run no trial.
+                        ? queries.checkSave(expression, createReadOptions(true, transaction.getRemainingTimeout()))
+                                .thenAccept(unknownTags::addAll)
+                                .exceptionallyCompose(TagFailure.COMMITTED::translateFailure)
+                                .thenApply(_ -> count)
+                        : CompletableFuture.completedFuture(count))
                 .thenApply(count -> new CountResponse(count, null, unknownTags.isEmpty() ? null : unknownTags));
     }
 
-    /** Returns the number of dropped tags, which is 0 if an earlier attempt of the request has committed. */
+    /** Returns the number of dropped tags, or {@link DropResponse#UNKNOWN_COUNT} if another attempt has committed. */
     public CompletableFuture<Integer> dropTags(TagSet targets, WriteOptions options) {
         TagTransaction transaction = createTransaction(new TagOperation.Drop(targets), options);
         AtomicInteger existingCount = new AtomicInteger();
         return transaction
                 .stageOperationBeside(() -> collectExistingTags(targets, transaction, existingCount))
                 .thenCompose(_ -> transaction.commitOperation())
-                .thenApply(_ -> existingCount.get());
+                .thenApply(isOwnCommit -> isOwnCommit ? existingCount.get() : DropResponse.UNKNOWN_COUNT);
     }
 
     /**

@@ -148,7 +148,7 @@ final class TagTransaction {
     }
 
     /** Returns false if an earlier attempt of the request has committed, which leaves nothing to stage. */
-    private boolean isAdmitted() {
+    boolean isAdmitted() {
         return admission.status() == Admission.Status.ADMITTED;
     }
 

@@ -6,6 +6,7 @@ import static io.orthant.server.http.parameter.Fields.LIMIT;
 import static io.orthant.server.http.parameter.Fields.PREFIX;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpVersion;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
@@ -38,11 +39,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Counts, listings and exports. */
 public final class QueryEndpoints {
+    /** Each entry starts with the protocol in which that proxy received the request (RFC 9110, section 7.6.3). */
+    private static final Pattern VIA_HTTP_1_0 = Pattern.compile("(^|,)\\s*(HTTP/)?1\\.0\\s");
+
     /** Starts a query, which is cancelled if the client disconnects. */
     private interface Query {
         CompletableFuture<?> start(Parameters parameters, ReadOptions options);
@@ -236,6 +241,14 @@ public final class QueryEndpoints {
                     "a Roaring bitmap holds integers, and this cluster has string IDs; use the format text");
         }
         boolean hasEndMarker = request.getParameters().getOrDefault(END_MARKER, false);
+        // A truncated bitmap fails to deserialize, but truncated text is still a list of IDs.
+        if (format == ExportFormat.TEXT
+                && !hasEndMarker
+                && request.getHead().headers().getAll(HttpHeaderNames.VIA).stream()
+                        .anyMatch(VIA_HTTP_1_0.asPredicate())) {
+            throw Parameters.createError("the Via header names an HTTP/1.0 connection, on which a broken stream looks"
+                    + " complete; use HTTP/1.1 throughout, or set end_marker to true and check the marker");
+        }
         String version = request.getParameters().find(Fields.VERSION);
         ReadOptions options =
                 getReadOptions(request).withVersion(version == null ? null : ReadVersion.parseText(version));

@@ -175,7 +175,7 @@ public final class WriteEndpoints {
     private CompletableFuture<?> dropTags(Request request) {
         TagSet targets = getDropTargets(request.getParameters());
         getScope(request).checkTags(targets);
-        return tagOperations.dropTags(targets, getWriteOptions(request)).thenApply(DropResponse::new);
+        return tagOperations.dropTags(targets, getWriteOptions(request)).thenApply(DropResponse::ofCount);
     }
 
     private static TagSet getDropTargets(Parameters parameters) {
