@@ -17,8 +17,9 @@ entries after the image were gone when the image had arrived.
 the need is the write rate times the duration of the transfer. So a first transfer that outgrows it loses its entries as before, and during a repeated one the range refuses updates instead.
 That ends 1 s after the member falls silent, and at the latest 30 s after its transfer.
 
-That passed in simulated time and failed on busy real processes, most likely because a receiver is silent for seconds while it fsyncs and loads its files. It now sends a request without
-an offset twice a second meanwhile, and a silent member's entries stay until they take half as much again.
+That passed in simulated time and failed on real processes. The first guess was the receiver's silence while it fsyncs and loads its files. It now sends a request with a negative
+offset twice a second meanwhile, and a silent member's entries stay until they take half as much again. The runs still failed. A trace of the holds showed a second cause: the leader went on offering its newest image until it heard
+of the installed one, so the receiver began the next transfer at once, and the hold moved to that image. A newer image is no longer offered during a transfer, or for a second after it.
 
 Refusing from the first transfer on would stall updates in every move beside an import, although the next attempt often falls in a pause. Reading old entries from the log on disk would need no refusal,
 but that log has no index and keeps only four files.

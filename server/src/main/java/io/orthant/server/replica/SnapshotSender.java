@@ -193,9 +193,12 @@ final class SnapshotSender {
         }
         OfferedFiles offered = offeredFiles.computeIfAbsent(recipient, _ -> new OfferedFiles(nowNanos));
         long imageBytes = image.estimateEncodedBytes();
-        if (imageBytes > SMALL_IMAGE_BYTES
-                && (nowNanos - offered.transferEndNanos < 0
-                        || !getPacer(member.nodeId()).tryAcquire(replica.getRangeId(), imageBytes, nowNanos))) {
+        boolean isLarge = imageBytes > SMALL_IMAGE_BYTES;
+        // A newer image would start another transfer right after this one, before the entries can reach the member.
+        if (nowNanos - offered.transferEndNanos < 0 && (isLarge || image.index() != offered.imageIndex)) {
+            return;
+        }
+        if (isLarge && !getPacer(member.nodeId()).tryAcquire(replica.getRangeId(), imageBytes, nowNanos)) {
             return;
         }
         offerNanos.put(recipient, nowNanos);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,7 +22,7 @@ class RebuildUnderLoadTest extends AdmissionFixture {
         sendUpdatesUntilInSync(Duration.ofSeconds(20));
 
         assertThat(isInSync()).isTrue();
-        assertThat(transferIds).hasSizeLessThanOrEqualTo(3);
+        assertThat(transferIds).hasSize(2);
     }
 
     @Test
@@ -46,9 +47,13 @@ class RebuildUnderLoadTest extends AdmissionFixture {
             sendUpdate();
         }
         assertThat(refusalCount).isZero();
-        simulation.getNetwork().setInterceptor((_, _, message) -> {
+        simulation.getNetwork().setInterceptor((senderNodeId, _, message) -> {
             if (message instanceof ChunkRequest request) {
                 transferIds.add(request.transferId());
+            }
+            // The leader learns of an installed snapshot only after its next offer is due.
+            if (senderNodeId.equals("n3") && message instanceof RaftFrame) {
+                return Duration.ofMillis(250).toNanos();
             }
             return message instanceof ChunkResponse ? Duration.ofSeconds(2).toNanos() : 0;
         });
