@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -11,11 +12,21 @@ import pytest
 from orthant import Client, OrthantError
 
 
+class MockNode(HTTPServer):
+    cluster_id: str
+    url: str
+    advertised_url: str
+    request_count: int
+    write_count: int
+
+
 class Handler(BaseHTTPRequestHandler):
-    def do_GET(self):
+    server: MockNode
+
+    def do_GET(self) -> None:
         self.send_body(200, json.dumps({"nodes": [{"http_url": self.server.advertised_url}]}))
 
-    def do_POST(self):
+    def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
         self.server.request_count += 1
         if self.headers.get("Orthant-Cluster", self.server.cluster_id) != self.server.cluster_id:
@@ -29,7 +40,7 @@ class Handler(BaseHTTPRequestHandler):
             self.server.write_count += 1
             self.send_body(200, '{"update_count": 1}')
 
-    def send_body(self, status, text):
+    def send_body(self, status: int, text: str) -> None:
         self.send_response(status)
         self.send_header("Orthant-Cluster", self.server.cluster_id)
         self.end_headers()
@@ -37,8 +48,8 @@ class Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def start_node(cluster_id):
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+def start_node(cluster_id: str) -> Iterator[MockNode]:
+    with MockNode(("127.0.0.1", 0), Handler) as server:
         server.cluster_id, server.request_count, server.write_count = cluster_id, 0, 0
         server.url = server.advertised_url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -48,7 +59,7 @@ def start_node(cluster_id):
             server.shutdown()
 
 
-def test_export_avoids_an_advertised_url_of_another_cluster():
+def test_export_avoids_an_advertised_url_of_another_cluster() -> None:
     with start_node("1") as intended, start_node("2") as foreign, Client(intended.url) as client:
         intended.advertised_url = foreign.url
         deadline = time.monotonic() + 60
@@ -57,7 +68,7 @@ def test_export_avoids_an_advertised_url_of_another_cluster():
             assert time.monotonic() < deadline
 
 
-def test_write_fails_once_the_configured_url_leads_to_another_cluster():
+def test_write_fails_once_the_configured_url_leads_to_another_cluster() -> None:
     with start_node("1") as node, Client(node.url) as client:
         client.add_users("a", [1])
         node.cluster_id = "2"
