@@ -66,6 +66,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has replicas that still do not vote after a loss of state."
+      - alert: OrthantReplicasUnverified
+        expr: >-
+          orthant_replicas_unverified > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} waits for another node after a reboot. Its log names the node and the remedy."
       # These two counters can be positive in their first sample, which increase() would miss.
       - alert: OrthantReplicaDamaged
         expr: >-

@@ -91,7 +91,8 @@ public final class ServerCommand implements Callable<Integer> {
             paramLabel = "TODAY",
             description =
                     "Disaster recovery: for 15 minutes, a range that lost two replicas continues from the newest log that is left,"
-                            + " which may lack acknowledged writes. Takes effect only on the given local date, such as 2027-01-31.")
+                            + " which may lack acknowledged writes. It also ends the wait for a missing node after a reboot,"
+                            + " which loses nothing unless a disk was rolled back. Takes effect only on the given local date, such as 2027-01-31.")
     private @Nullable LocalDate dataLossDate;
 
     @Option(

@@ -182,6 +182,22 @@ class RebootTest extends ReplicaHostFixture {
         assertRollbackIsDetected(MEMBER_NODE_IDS);
     }
 
+    @Test
+    @ExpectedToFail(value = "the start equals a plain restart", withExceptions = AssertionError.class)
+    void replicaRefusesToServeAfterARollbackOfDiskAndMemory() {
+        simulation.runFor(Duration.ofSeconds(3));
+        killNode("n3");
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        long oldPosition = machines.get("n2").loadValue();
+        addUsers(0, 20);
+        stopNode("n1");
+        machines.get("n2").storeValue(oldPosition);
+        killNode("n2");
+        getDisk("n2").restoreImage(oldDisk, true);
+        List.of("n2", "n3").forEach(this::startNode);
+        assertRangeIsUnavailable();
+    }
+
     /** Rolls back all disks of the cluster. */
     private void assertRollbackIsDetected(List<String> replicaNodeIds) {
         simulation.runFor(Duration.ofSeconds(3));

@@ -37,7 +37,7 @@ class RollbackInPlaceTest {
     @ValueSource(booleans = {false, true})
     void oldBytesInTheSameFilesGiveAnErrorUntilTheWritesAreBack(boolean reboots) throws IOException {
         try (TestCluster cluster = TestCluster.builder(directory).start();
-                OrthantClient client = cluster.connectToNode("n2")) {
+                OrthantClient client = connectWithShortTimeout(cluster, "n2")) {
             addUsers(cluster, 0);
             cluster.awaitReplication();
             cluster.killNode("n3");
@@ -87,6 +87,17 @@ class RollbackInPlaceTest {
         }
     }
 
+    /** A count of an unavailable range takes its whole timeout. */
+    private static OrthantClient connectWithShortTimeout(TestCluster cluster, String nodeId) throws IOException {
+        return cluster.getLauncher()
+                .createClientBuilder()
+                .urls(cluster.getUrl(nodeId))
+                .discovery(false)
+                .retries(false)
+                .queryTimeout(Duration.ofSeconds(1))
+                .build();
+    }
+
     private static String readLog(TestCluster cluster, String nodeId) {
         try {
             return Files.readString(cluster.getLauncher().getLogFile(nodeId));
@@ -107,7 +118,7 @@ class RollbackInPlaceTest {
     }
 
     private static String fetchCountError(TestCluster cluster, String nodeId) {
-        try (OrthantClient client = cluster.connectToNode(nodeId)) {
+        try (OrthantClient client = connectWithShortTimeout(cluster, nodeId)) {
             throw new AssertionError("expected an error, but the count is " + client.count("a"));
         } catch (OrthantException e) {
             return e.getDetail();

@@ -193,6 +193,11 @@ final class SeedRun {
         }
         if (hasLaggard) {
             simulation.getNetwork().isolateNode(laggard.getNodeId());
+            // The laggard then knows no position that the snapshot lacks, so no evidence of the rollback is reachable.
+            if (loss == Loss.BLOCK_SNAPSHOT && random.nextInt(4) > 0) {
+                runForUpTo(1);
+                injector = new StateLossInjector(target);
+            }
         }
         runForUpTo(3);
         tracePhase(loss + " on " + target + (hasLaggard ? " while " + laggard + " lags" : ""));
