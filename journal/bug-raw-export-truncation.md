@@ -3,6 +3,7 @@
 **Found by:** Recorded in [export-end-marker.md](export-end-marker.md).
 
 **Symptom.** A text export without `end_marker` that fails midway ends like a complete one, if a proxy speaks HTTP/1.1 to the node and HTTP/1.0 to the client.
+With a small proxy of that kind and a node that was killed midway, a client got status 200 and 4,608 of 4,000,000 IDs, ending in a whole line.
 
 **Cause.** On that connection only its closing ends the body.
 

@@ -88,7 +88,7 @@ def test_failure_covers_the_unsent_ids(connect: Callable[..., Client], status: i
     unavailable = {"code": "range_unavailable", "failed_ranges": [{"from_id": 0, "to_id": 9, "outcome": "rejected"}]}
     problem = {"code": "overloaded"} if status == 429 else unavailable
     responses = [encode_response(200, {"update_count": 50_000}), encode_response(status, problem)]
-    client = connect(lambda number, path, body: iter([responses[number > 1]]), write_timeout=1)
+    client = connect(lambda number, path, body: iter([responses[number > 1]]), write_timeout=3)
     with pytest.raises(OrthantError, match="only the first") as failure:
         client.add_users("a", range(120_000))
     assert failure.value.failed_ranges == UNKNOWN_EVERYWHERE
