@@ -21,6 +21,9 @@ That passed in simulated time and failed on real processes. The first guess was 
 offset twice a second meanwhile, and a silent member's entries stay until they take half as much again. The runs still failed. A trace of the holds showed a second cause: the leader went on offering its newest image until it heard
 of the installed one, so the receiver began the next transfer at once, and the hold moved to that image. A newer image is no longer offered during a transfer, or for a second after it.
 
+A second trace showed a mistake in the fix: a hold counted as lost once the log began after its image, which also happens as soon as the member catches up. In the simulated
+case all entries arrive at once, so only the real processes show this one.
+
 Refusing from the first transfer on would stall updates in every move beside an import, although the next attempt often falls in a pause. Reading old entries from the log on disk would need no refusal,
 but that log has no index and keeps only four files.
 

@@ -81,7 +81,8 @@ final class LogHolds {
                 continue;
             }
             RaftLog log = replica.getRaft().getLog();
-            if (log.getBaseIndex() > hold.imageIndex) {
+            // The base also passes the image as the member catches up.
+            if (log.getBaseIndex() > Math.max(hold.imageIndex, replica.getRaft().getRetainIndex())) {
                 continue;
             }
             long byteCount = log.getBytesBetween(hold.imageIndex, log.getLastIndex());
