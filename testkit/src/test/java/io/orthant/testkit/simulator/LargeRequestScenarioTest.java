@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The nodes have heaps of 16 MiB. */
+/** The nodes of the scenario have heaps of 16 MiB. */
 class LargeRequestScenarioTest {
     private static final WriteOptions OPTIONS = WriteOptions.withTimeout(Duration.ofSeconds(20));
 
@@ -30,18 +30,20 @@ class LargeRequestScenarioTest {
 
     @Test
     void refusesAnUpdateAboveAnEighthOfTheHeap() {
+        SimulatedCluster cluster = new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(1, 72 << 20));
+        cluster.initialize();
         IdSet userIds = IdSet.of(
-                new SplittableRandom(1).longs(400_000, 0, Long.MAX_VALUE).toArray());
+                new SplittableRandom(1).longs(1_400_000, 0, Long.MAX_VALUE).toArray());
         UpdateBatch batch = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.REMOVE, "large", userIds)
                 .build();
-        assertThat(batch.getBytes().length).isBetween(2 << 20, 5 << 20);
+        assertThat(batch.getBytes().length).isBetween(9 << 20, 20 << 20);
 
         CompletableFuture<Void> update =
-                scenario.getEndpoint().findCore().getWrites().update(batch, OPTIONS);
+                cluster.getNodes().getFirst().findCore().getWrites().update(batch, OPTIONS);
 
-        String outcome = scenario.simulation.awaitResult(update.handle((_, error) -> String.valueOf(error)));
-        assertThat(outcome).contains("the limit for this heap is 2097152");
+        String outcome = cluster.getSimulation().awaitResult(update.handle((_, error) -> String.valueOf(error)));
+        assertThat(outcome).contains("the limit for this heap is 9437184");
     }
 
     @Test

@@ -37,6 +37,9 @@ public final class WriteCoordinator {
      */
     private static final int MAX_REQUEST_HEAP_DIVISOR = 8;
 
+    /** The largest batch of a backup file. A heap below 64 MiB takes it too, up to a third of its size. */
+    private static final int MIN_REQUEST_LIMIT_BYTES = 8 << 20;
+
     private final Environment environment;
     private final ClusterView view;
     private final WriteBudget budget;
@@ -169,11 +172,14 @@ public final class WriteCoordinator {
             Operation operation, WriteOptions options, ProducerPool.@Nullable Producer lane) {
         long charge = WriteBudget.computeCharge(operation);
         int byteCount = WriteBudget.getByteCount(operation);
-        if (byteCount > environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR) {
+        long limitBytes = Math.max(
+                environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR,
+                Math.min(environment.heapBytes() / 3, MIN_REQUEST_LIMIT_BYTES));
+        if (byteCount > limitBytes) {
             return CompletableFuture.failedFuture(new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the request encodes to " + byteCount + " bytes, and the limit for this heap is "
-                            + environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR + "; send fewer pairs per request"));
+                    "the request encodes to " + byteCount + " bytes, and the limit for this heap is " + limitBytes
+                            + "; send fewer pairs per request"));
         }
         if (!budget.tryReserve(charge)) {
             return CompletableFuture.failedFuture(createOverloadError(budget.getReservedBytes() + " bytes of writes"));
