@@ -15,6 +15,8 @@ import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
+import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -157,7 +159,10 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
                         new Request.CountTags(
                                 pinId,
                                 pass,
-                                groupByNode(environment.nodeId(), tiles),
+                                groupByNode(
+                                        environment.nodeId(),
+                                        tiles,
+                                        context.services().view()),
                                 context.options().clientId()),
                         context.deadlineNanos(),
                         context.isAbandoned(),
@@ -173,7 +178,8 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
         });
     }
 
-    private static List<Request.Share> groupByNode(String rootNodeId, List<Tile> tiles) {
+    /** The root comes first. The others are ordered by zone, so that few subtrees need a link between two zones. */
+    private static List<Request.Share> groupByNode(String rootNodeId, List<Tile> tiles, ClusterView view) {
         Map<String, List<PinnedVersion>> versionsByNodeId = new LinkedHashMap<>();
         versionsByNodeId.put(rootNodeId, new ArrayList<>());
         for (Tile tile : tiles) {
@@ -183,6 +189,10 @@ record TagReport(CheckedJob check, Request.TagQuery query) {
         }
         return versionsByNodeId.entrySet().stream()
                 .map(entry -> new Request.Share(entry.getKey(), entry.getValue()))
+                .sorted(Comparator.comparing(share -> {
+                    NodeInfo node = view.findNode(share.nodeId());
+                    return node == null || share.nodeId().equals(rootNodeId) ? "" : node.zone();
+                }))
                 .toList();
     }
 }

@@ -59,8 +59,14 @@ final class DelegatedRound {
             if (substituteNodeId != null) {
                 batch.releaseSlot();
                 sendSlice(read, substituteNodeId);
-            } else if (read.isCutOff()) {
+                continue;
+            }
+            if (read.isCutOff()) {
                 stallListener.run();
+            }
+            Response.DelegateResult confirmedResult = read.findConfirmedResult();
+            if (confirmedResult != null) {
+                addResult(read, confirmedResult);
             }
         }
         return true;
@@ -68,18 +74,24 @@ final class DelegatedRound {
 
     private void sendSlice(SliceRead read, String nodeId) {
         Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.role, delegator.width);
+        int attemptIndex = read.getAttemptCount();
         HedgePolicy.Attempt attempt =
-                attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, response));
+                attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, attemptIndex, response));
         read.addAttempt(attempt);
         if (!nodeId.equals(delegator.getUsualDelegate(read.slice))) {
             attempt.markAsSubstitute();
         }
     }
 
-    private void handleResponse(SliceRead read, Response response) {
-        if (read.isDone || !(response instanceof Response.DelegateResult result)) {
-            return;
+    private void handleResponse(SliceRead read, int attemptIndex, Response response) {
+        if (!read.isDone
+                && response instanceof Response.DelegateResult result
+                && !read.deferResult(attemptIndex, result)) {
+            addResult(read, result);
         }
+    }
+
+    private void addResult(SliceRead read, Response.DelegateResult result) {
         read.isDone = true;
         if (read == reads.getFirst()) {
             delegator.width = result.width();

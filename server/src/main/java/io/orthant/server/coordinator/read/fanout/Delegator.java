@@ -1,16 +1,20 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.Configuration;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.QuorumReader;
+import io.orthant.server.coordinator.read.rpc.FailureDetector.Reachability;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.Ticker;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.placement.RoleEligibility;
+import io.orthant.server.placement.Route;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.List;
@@ -106,10 +110,32 @@ final class Delegator {
         return Objects.requireNonNullElse(findDelegate(slice, _ -> true), nodeId);
     }
 
-    /** Returns the node's zone, or its ID if it has none. */
+    /** Returns the node's zone, or its ID if it has none or all nodes share it. */
     String getFailureDomain(String delegateNodeId) {
         NodeInfo node = view.findNode(delegateNodeId);
-        return node == null || node.zone().isEmpty() ? delegateNodeId : node.zone();
+        return node == null
+                        || node.zone().isEmpty()
+                        || view.getNodes().stream()
+                                .allMatch(other -> other.zone().equals(node.zone()))
+                ? delegateNodeId
+                : node.zone();
+    }
+
+    /** Returns whether this node reaches a majority of every range in {@code intervals}, and probes the voters if it is unknown. */
+    Reachability probeMajorities(List<IdInterval> intervals) {
+        Reachability overall = Reachability.REACHABLE;
+        for (IdInterval interval : intervals) {
+            for (Route route : view.getRoutes(interval)) {
+                Configuration configuration = route.descriptor().configuration();
+                Reachability majority = configuration.getVoters().stream()
+                        .map(voter -> rpc.getDetector().probeReachability(voter.nodeId()))
+                        .sorted()
+                        .toList()
+                        .get(configuration.getQuorumSize() - 1);
+                overall = majority.compareTo(overall) > 0 ? majority : overall;
+            }
+        }
+        return overall;
     }
 
     boolean isStopped(String delegateNodeId) {

@@ -1,6 +1,10 @@
 package io.orthant.server.coordinator.read.fanout;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
+import io.orthant.server.coordinator.read.rpc.FailureDetector.Reachability;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,29 +22,101 @@ final class SliceRead {
     private final Delegator delegator;
     private final List<Attempt> attempts = new ArrayList<>(1);
 
+    /** The attempts that have reported a lost majority, which may only mean that their delegates are cut off. */
+    private final List<Attempt> unavailableAttempts = new ArrayList<>(0);
+
+    /** The result of the last of {@link #unavailableAttempts}. */
+    private Response.@Nullable DelegateResult deferredResult;
+
+    private boolean hasProbedVoters;
+
     SliceRead(Delegator delegator, Slicer.Slice slice) {
         this.delegator = delegator;
         this.slice = slice;
+    }
+
+    int getAttemptCount() {
+        return attempts.size();
     }
 
     void addAttempt(Attempt attempt) {
         attempts.add(attempt);
     }
 
+    /**
+     * Returns whether {@code result} must await confirmation. A delegate sends a stall notice before any error that its own
+     * links could explain.
+     */
+    boolean deferResult(int attemptIndex, Response.DelegateResult result) {
+        Attempt attempt = attempts.get(attemptIndex);
+        if (!attempt.hasStalled() || listUnavailableIntervals(result).isEmpty()) {
+            return false;
+        }
+        unavailableAttempts.add(attempt);
+        deferredResult = result;
+        return true;
+    }
+
+    /** Returns the deferred result once neither another delegate nor this node can be expected to do better. */
+    Response.@Nullable DelegateResult findConfirmedResult() {
+        return checkOwnReachability() == Reachability.UNREACHABLE ? deferredResult : null;
+    }
+
+    /** Returns {@code UNKNOWN} unless a result is deferred and no delegate makes progress. */
+    private Reachability checkOwnReachability() {
+        if (deferredResult == null) {
+            return Reachability.UNKNOWN;
+        }
+        boolean hasOwnStall = false;
+        for (Attempt attempt : attempts) {
+            if (isStalled(attempt)) {
+                hasOwnStall |= attempt.getNodeId().equals(delegator.nodeId);
+            } else if (attempt.isOpen() && !delegator.isStopped(attempt.getNodeId())) {
+                return Reachability.UNKNOWN;
+            }
+        }
+        return hasOwnStall
+                ? Reachability.UNREACHABLE
+                : delegator.probeMajorities(listUnavailableIntervals(deferredResult));
+    }
+
+    private static List<IdInterval> listUnavailableIntervals(Response.DelegateResult result) {
+        for (JobResult jobResult : result.results()) {
+            if (jobResult.status() == JobResult.Status.UNAVAILABLE) {
+                return jobResult.unavailableIntervals();
+            }
+        }
+        return List.of();
+    }
+
+    private boolean isStalled(Attempt attempt) {
+        return attempt.isStalled() || unavailableAttempts.contains(attempt);
+    }
+
     /** Returns the node that should get the slice in addition to the earlier ones, or null if the round should wait. */
     @Nullable
     String chooseSubstitute() {
+        String nodeId = chooseNextDelegate();
+        if (nodeId == null && !hasProbedVoters && isStalled(attempts.getLast())) {
+            // The probes then time out before the delegates report a lost majority, and do not delay that error.
+            hasProbedVoters = true;
+            var _ = delegator.probeMajorities(slice.scope().intervals());
+        }
+        return nodeId == null && checkOwnReachability() == Reachability.REACHABLE ? delegator.nodeId : nodeId;
+    }
+
+    private @Nullable String chooseNextDelegate() {
         Attempt latest = attempts.getLast();
-        if (!latest.isOpen()) {
+        if (!latest.isOpen() && !isStalled(latest)) {
             return chooseDelegate(Set.of());
         }
         if (attempts.size() > MAX_DELEGATE_ATTEMPTS) {
             return null;
         }
-        if (!latest.isAwaited()) {
+        if (latest.isOpen() && !latest.isAwaited()) {
             return chooseDelegate(findStalledDomains());
         }
-        if (!latest.isStalled()) {
+        if (!isStalled(latest)) {
             return null;
         }
         Set<String> stalledDomains = findStalledDomains();
@@ -54,7 +130,7 @@ final class SliceRead {
     /** Returns whether this node has no working delegate in two failure domains, which the loss of one cannot explain. */
     boolean isCutOff() {
         Attempt latest = attempts.getLast();
-        if (!latest.isStalled() && !delegator.isStopped(latest.getNodeId())) {
+        if (!isStalled(latest) && !delegator.isStopped(latest.getNodeId())) {
             return false;
         }
         Set<String> failedDomains = findStalledDomains();
@@ -67,7 +143,7 @@ final class SliceRead {
             }
         }
         // A stalled request is the latest only if no candidate in another domain responds.
-        return latest.isStalled() || failedDomains.size() > 1;
+        return isStalled(latest) || failedDomains.size() > 1;
     }
 
     /** If delegates in two domains miss the same majority, further ones would only add load. */
@@ -89,7 +165,7 @@ final class SliceRead {
     private Set<String> findStalledDomains() {
         Set<String> domains = new HashSet<>();
         for (Attempt attempt : attempts) {
-            if (attempt.isStalled()) {
+            if (isStalled(attempt)) {
                 domains.add(delegator.getFailureDomain(attempt.getNodeId()));
             }
         }

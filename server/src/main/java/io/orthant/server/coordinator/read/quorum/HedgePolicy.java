@@ -42,6 +42,7 @@ public final class HedgePolicy {
         private RpcClient.@Nullable PendingCall call;
         private boolean isHedged;
         private boolean isSubstitute;
+        private boolean hasStalled;
         private long responseNanos = -1;
 
         private Attempt(String nodeId, long sentNanos, boolean isExpensive) {
@@ -77,6 +78,11 @@ public final class HedgePolicy {
             return call != null && call.isStalled();
         }
 
+        /** Returns whether a stall notice preceded the response. */
+        public boolean hasStalled() {
+            return hasStalled;
+        }
+
         /** Returns whether the round still relies on the response. */
         public boolean isAwaited() {
             return call != null && !isHedged;
@@ -106,6 +112,7 @@ public final class HedgePolicy {
             }
             attempt.call = rpc.sendRequest(nodeId, request, batch.getDeadlineNanos(), response -> {
                 batch.setLastRoundTrip(Objects.requireNonNull(attempt.call).getRoundTrip());
+                attempt.hasStalled = attempt.isStalled();
                 attempt.call = null;
                 attempt.responseNanos = ticker.getObservedNanos();
                 if (isExpensive

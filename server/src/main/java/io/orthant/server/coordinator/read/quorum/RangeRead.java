@@ -98,13 +98,29 @@ final class RangeRead {
         return hasAwaited(attempts);
     }
 
-    /** Returns whether too few voters respond for a majority. That precedes {@link #hasLostMajority} by over a second. */
+    /**
+     * Returns whether a majority is missing, and a voter that does not respond is among the causes. That precedes
+     * {@link #hasLostMajority} by over a second.
+     */
     boolean isStalled() {
-        return reader.ticker.getObservedNanos() - startNanos >= STOPPED_GRACE_NANOS
-                && getConfiguration().getVoters().stream()
-                                .filter(voter -> !isStopped(voter.nodeId()))
-                                .count()
-                        < getConfiguration().getQuorumSize();
+        long ageNanos = reader.ticker.getObservedNanos() - startNanos;
+        if (ageNanos < STOPPED_GRACE_NANOS) {
+            return false;
+        }
+        boolean hasStoppedVoter = false;
+        int usableCount = 0;
+        for (Member voter : getConfiguration().getVoters()) {
+            if (isStopped(voter.nodeId())) {
+                hasStoppedVoter = true;
+            } else if (ageNanos < DOWN_GRACE_NANOS || !hasDeclined(voter)) {
+                usableCount++;
+            }
+        }
+        return hasStoppedVoter && usableCount < getConfiguration().getQuorumSize();
+    }
+
+    private boolean hasDeclined(Member voter) {
+        return evidence.hasReply(voter.nodeId()) && !hasAttested(voter);
     }
 
     boolean hasLostMajority() {
@@ -114,8 +130,7 @@ final class RangeRead {
         }
         int usableCount = 0;
         for (Member voter : getConfiguration().getVoters()) {
-            boolean hasRefused =
-                    ageNanos >= UNATTESTED_GRACE_NANOS && evidence.hasReply(voter.nodeId()) && !hasAttested(voter);
+            boolean hasRefused = ageNanos >= UNATTESTED_GRACE_NANOS && hasDeclined(voter);
             usableCount += reader.detector.isDown(voter.nodeId()) || hasRefused ? 0 : 1;
         }
         return usableCount < getConfiguration().getQuorumSize();

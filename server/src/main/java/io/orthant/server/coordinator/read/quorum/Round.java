@@ -161,12 +161,13 @@ final class Round {
                 }
             }
         }
+        // The notice precedes the error, so that a caller knows that this node's links may be its cause.
+        if (isStalled) {
+            stallListener.run();
+        }
         if (pieceCount > 0 && unavailable.size() == pieceCount) {
             finish(JobResult.Status.UNAVAILABLE, unavailable);
             return;
-        }
-        if (isStalled) {
-            stallListener.run();
         }
         @Nullable String[] evaluators = chooseEvaluators(pieces);
         // Attesters are chosen after all evaluators, so that attestations ride in frames that are sent anyway.

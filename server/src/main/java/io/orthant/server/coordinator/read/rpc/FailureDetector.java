@@ -54,6 +54,14 @@ public final class FailureDetector {
         STOPPED
     }
 
+    /** Whether a node answers this one now, from the best to the worst. */
+    public enum Reachability {
+        REACHABLE,
+        /** A probe is in flight. */
+        UNKNOWN,
+        UNREACHABLE
+    }
+
     private static final class Peer {
         /** Observed times. */
         long unansweredSince = NEVER;
@@ -145,6 +153,16 @@ public final class FailureDetector {
         }
         sendProbe(nodeId, peer, MIN_PROBE_GAP_NANOS);
         return true;
+    }
+
+    /** Probes the node unless it has sent a message recently. */
+    public Reachability probeReachability(String nodeId) {
+        Peer peer = getPeer(nodeId);
+        if (!peer.isDisconnected && loop.getNanoTime() - peer.lastHeardNanos < RESPONSIVE_PROBE_GAP_NANOS) {
+            return Reachability.REACHABLE;
+        }
+        sendProbe(nodeId, peer, MIN_PROBE_GAP_NANOS);
+        return isStopped(nodeId) ? Reachability.UNREACHABLE : Reachability.UNKNOWN;
     }
 
     /** Probes a node that is later than its peers. */

@@ -29,6 +29,10 @@ public final class RpcServer {
             this.deadlineNanos = deadlineNanos;
         }
 
+        public String getSenderNodeId() {
+            return key.senderNodeId();
+        }
+
         public Trace getTrace() {
             return trace;
         }

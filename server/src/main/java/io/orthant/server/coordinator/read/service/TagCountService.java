@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sums tag counts over pinned versions, for breakdowns and tag listings. The nodes form a reduction tree, so none receives
- * more than {@link #FAN_IN} values per tag, however many ranges there are. Only the event loop may call it.
+ * more than {@link #FAN_IN} values per tag, however many ranges there are. The root splits a subtree that fails, down
+ * to single nodes, so only its own links must work. Only the event loop may call it.
  */
 public final class TagCountService {
     /** Three levels cover 585 nodes, and merging 8 lists of 60,000 tags takes about as long as evaluating one range. */
     private static final int FAN_IN = 8;
+
+    /** Bounds the responses that a root holds after it has split failed subtrees (I8). */
+    private static final int MAX_ACTIVE_SUBTREES = 3 * FAN_IN;
 
     /** Each range in progress holds its audience and a count for every tag (I8). */
     private static final int MAX_PARALLEL_RANGES = 4;
@@ -62,11 +66,13 @@ public final class TagCountService {
         private final Request.TagQuery query;
         private final RpcServer.ActiveCall call;
         private final ArrayDeque<PinnedVersion> waitingVersions;
+        private final ArrayDeque<List<Request.Share>> waitingSubtrees = new ArrayDeque<>();
         private final Account account;
         private Response.TagTotals totals = TagTotalsBuilder.EMPTY;
         private Runnable permitReleaser = () -> {};
         private int pendingInputCount;
         private int activeRangeCount;
+        private int activeSubtreeCount;
         private volatile boolean hasFailed;
 
         Reduction(Request.CountTags request, RpcServer.ActiveCall call) {
@@ -80,12 +86,22 @@ public final class TagCountService {
         void start(Runnable releaser) {
             permitReleaser = releaser;
             pendingInputCount = 1;
-            List<Request.Share> others =
-                    request.shares().subList(1, request.shares().size());
-            int subtreeSize = Math.ceilDiv(others.size(), FAN_IN);
-            for (int start = 0; start < others.size() && !isAbandoned(); start += subtreeSize) {
-                List<Request.Share> subtree =
-                        List.copyOf(others.subList(start, Math.min(others.size(), start + subtreeSize)));
+            queueSubtrees(request.shares().subList(1, request.shares().size()));
+            sendSubtrees();
+            startRanges();
+        }
+
+        private void queueSubtrees(List<Request.Share> shares) {
+            int subtreeSize = Math.ceilDiv(shares.size(), FAN_IN);
+            for (int start = 0; start < shares.size(); start += subtreeSize) {
+                waitingSubtrees.add(List.copyOf(shares.subList(start, Math.min(shares.size(), start + subtreeSize))));
+            }
+        }
+
+        private void sendSubtrees() {
+            while (activeSubtreeCount < MAX_ACTIVE_SUBTREES && !waitingSubtrees.isEmpty() && !isAbandoned()) {
+                List<Request.Share> subtree = waitingSubtrees.remove();
+                activeSubtreeCount++;
                 pendingInputCount++;
                 rpc.sendUnhedgedRequest(
                         subtree.getFirst().nodeId(),
@@ -93,25 +109,38 @@ public final class TagCountService {
                         call.getDeadlineNanos(),
                         this::isAbandoned,
                         false,
-                        this::addSubtree);
+                        response -> addSubtree(subtree, response));
             }
-            startRanges();
         }
 
         private boolean isAbandoned() {
             return hasFailed || call.isAbandoned();
         }
 
-        private void addSubtree(Response response) {
+        private void addSubtree(List<Request.Share> subtree, Response response) {
             if (response instanceof Response.TagTotals subtotals) {
                 account.execute(() -> {
                     addTotals(subtotals);
-                    environment.loop().execute(this::finishInput);
+                    environment.loop().execute(this::finishSubtree);
                 });
+                return;
+            }
+            // The nodes of a subtree may be cut off from each other, but the root has just heard from all of them.
+            boolean isRoot = call.getSenderNodeId().equals(environment.nodeId());
+            if (isRoot
+                    && subtree.size() > 1
+                    && subtree.stream().noneMatch(share -> rpc.getDetector().isStopped(share.nodeId()))) {
+                queueSubtrees(subtree);
             } else {
                 hasFailed = true;
-                finishInput();
             }
+            finishSubtree();
+        }
+
+        private void finishSubtree() {
+            activeSubtreeCount--;
+            sendSubtrees();
+            finishInput();
         }
 
         private void startRanges() {
