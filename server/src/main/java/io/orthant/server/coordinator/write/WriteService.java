@@ -21,6 +21,8 @@ import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaStatus;
 import io.orthant.server.replica.Write;
+import io.orthant.server.replica.tags.Admission;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Stage;
@@ -45,6 +47,7 @@ final class WriteService {
     private final LocalReplicas replicas;
     private final WriteDispatcher dispatcher;
     private final WriteBudget budget;
+    private final TagLockQueue tagLocks;
     private final DuplicateFilter duplicates = new DuplicateFilter();
 
     WriteService(
@@ -58,6 +61,7 @@ final class WriteService {
         this.replicas = replicas;
         this.dispatcher = dispatcher;
         this.budget = budget;
+        tagLocks = new TagLockQueue(loop);
     }
 
     void start() {
@@ -109,6 +113,7 @@ final class WriteService {
         IdInterval interval = write.interval();
         Trace trace = new Trace(replies.arrivalNanos);
         trace.endStage(Stage.DISPATCH, loop.getNanoTime());
+        LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
         LocalReplica.WriteCallback callback = new LocalReplica.WriteCallback() {
             @Override
             public Trace getTrace() {
@@ -118,16 +123,29 @@ final class WriteService {
             @Override
             public void onOutcome(Outcome outcome, long count) {
                 trace.endStage(Stage.ACKNOWLEDGEMENT, loop.getNanoTime());
+                if (outcome == Outcome.DONE
+                        && replica != null
+                        && write.operation() instanceof Operation.ChangeTags(TagStep.Begin begin)) {
+                    tagLocks.recordAdmission(
+                            begin, Admission.decode(count), replica.getView().tagRegistry());
+                }
                 boolean isMisrouted = outcome == Outcome.NOT_LEADER || outcome == Outcome.WRONG_RANGE;
                 List<ReplicaReport> reports = isMisrouted ? listReports(List.of(interval)) : List.of();
                 replies.addReply(new ReplicaReply(attemptId, outcome, count, reports), outcome == Outcome.DONE, trace);
             }
         };
-        LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
         if (replica == null) {
             callback.onOutcome(Outcome.WRONG_RANGE, 0);
-        } else {
+            return;
+        }
+        Admission admission =
+                write.operation() instanceof Operation.ChangeTags(TagStep.RegistryStep step) && replica.isLeader()
+                        ? tagLocks.interceptStep(step, replica.getView().tagRegistry())
+                        : null;
+        if (admission == null) {
             replica.proposeWrite(write, callback);
+        } else {
+            callback.onOutcome(Outcome.DONE, admission.encode());
         }
     }
 

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each of four ranges, "old" and "target" have one user, and "new" has two others. */
 class TagVersionsInReadsTest {
@@ -195,6 +197,24 @@ class TagVersionsInReadsTest {
                 .contains("target")
                 .doesNotContain("old");
         assertThat(saves).isNotDone();
+    }
+
+    @Test
+    @ExpectedToFail(value = "ranges keep no replaced copy of a tag", withExceptions = CompletionException.class)
+    void aCountOverASlowLinkSucceedsBesideSaves() {
+        startCluster(false);
+        var _ = repeatSaves(cluster.nodes.getFirst(), 1_000);
+        CompletableFuture<CountResponse> count = startDelayedCount("target", TagVersionsInReadsTest::readsLastRange);
+        assertThat(simulation.awaitResult(count).count()).isIn(4L, 8L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "ranges keep no replaced copy of a tag", withExceptions = CompletionException.class)
+    void anExportByPartsOutlastsASave() throws IOException {
+        startCluster(false);
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        saveTag("target", "new");
+        assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE);
     }
 
     @ParameterizedTest

@@ -1,0 +1,158 @@
+package io.orthant.server.coordinator.write;
+
+import io.orthant.server.replica.tags.Admission;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagOperationRegistry.OpenOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the leader of the first range, answers a {@link TagStep.Begin} that must not reach the log: a copy of one that was
+ * admitted, or one that would keep an earlier operation from its locks. It grants no lock, so losing its state with the
+ * leadership is safe. Runs on the event loop.
+ */
+final class TagLockQueue {
+    /** A waiting coordinator polls at least every 128 ms. */
+    private static final long WAITER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A further operation polls without a position in the queue (I8). */
+    private static final int MAX_WAITER_COUNT = 256;
+
+    private static final long MAX_WAITER_BYTES = 4 << 20;
+    private static final int MAX_ADMISSION_COUNT = 4_096;
+
+    private static final class Waiter {
+        final TagOperation operation;
+        final long byteCount;
+
+        /** The last operation that was admitted before this one was first blocked. */
+        final long lastEarlierId;
+
+        long blockingId;
+        long lastPollNanos;
+
+        Waiter(TagOperation operation, long lastEarlierId) {
+            this.operation = operation;
+            this.lastEarlierId = lastEarlierId;
+            byteCount = operation.estimateEncodedBytes();
+        }
+    }
+
+    private final EventLoop loop;
+
+    /** In order of arrival. */
+    private final Map<Long, Waiter> waitersByAttemptId = new LinkedHashMap<>();
+
+    private final LinkedHashMap<Long, Long> operationIdsByAttemptId = new LinkedHashMap<>();
+
+    TagLockQueue(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns the reply to {@code step}, or null if the step must be proposed. */
+    @Nullable
+    Admission interceptStep(TagStep step, TagOperationRegistry registry) {
+        long now = loop.getNanoTime();
+        waitersByAttemptId.values().removeIf(waiter -> now - waiter.lastPollNanos > WAITER_TIMEOUT_NANOS);
+        if (step instanceof TagStep.Expire expire) {
+            observeExpiry(expire);
+        }
+        if (!(step instanceof TagStep.Begin begin)) {
+            return null;
+        }
+        Long operationId = operationIdsByAttemptId.get(begin.attemptId());
+        if (operationId != null) {
+            // To its sender, this is a delayed copy of the first reply.
+            return new Admission(Admission.Status.ADMITTED, operationId);
+        }
+        if (continuesOpenOperation(begin, registry) || !overtakesWaiter(begin, registry)) {
+            return null;
+        }
+        return new Admission(Admission.Status.BLOCKED, findBlockingId(begin.operation(), registry));
+    }
+
+    /** Takes the reply to each {@code Begin}, whether intercepted or applied. */
+    void recordAdmission(TagStep.Begin begin, Admission admission, TagOperationRegistry registry) {
+        if (admission.status() != Admission.Status.BLOCKED) {
+            waitersByAttemptId.remove(begin.attemptId());
+            if (admission.status() == Admission.Status.ADMITTED) {
+                operationIdsByAttemptId.put(begin.attemptId(), admission.operationId());
+                if (operationIdsByAttemptId.size() > MAX_ADMISSION_COUNT) {
+                    operationIdsByAttemptId.pollFirstEntry();
+                }
+            }
+            return;
+        }
+        Waiter waiter = waitersByAttemptId.computeIfAbsent(
+                begin.attemptId(), _ -> isFull() ? null : new Waiter(begin.operation(), registry.lastId()));
+        if (waiter != null) {
+            waiter.blockingId = admission.operationId();
+            waiter.lastPollNanos = loop.getNanoTime();
+        }
+    }
+
+    private void observeExpiry(TagStep.Expire expire) {
+        if (expire.renewalCount() >= 0) {
+            // The coordinator may have missed its admission, and then needs a new operation.
+            operationIdsByAttemptId.values().removeIf(operationId -> operationId == expire.operationId());
+            return;
+        }
+        // A large operation polls the state of the one that blocks it, instead of repeating its Begin.
+        for (Waiter waiter : waitersByAttemptId.values()) {
+            if (waiter.blockingId == expire.operationId() && waiter.operation.isLarge()) {
+                waiter.lastPollNanos = loop.getNanoTime();
+            }
+        }
+    }
+
+    /** Returns whether {@code begin} may join or supersede an operation that a waiter waits for. */
+    private static boolean continuesOpenOperation(TagStep.Begin begin, TagOperationRegistry registry) {
+        TagStep.RequestId request = begin.requestId();
+        return registry.openOperations().values().stream()
+                .filter(open -> open.state() == TagOperationRegistry.State.UNDECIDED)
+                .map(OpenOperation::begin)
+                .anyMatch(open -> open.attemptId() == begin.attemptId()
+                        || (request != null
+                                && open.requestId() != null
+                                && open.requestId().producerId().equals(request.producerId())));
+    }
+
+    /** A waiter takes precedence only once the operations before it have ended, since one of them may run for hours. */
+    private boolean overtakesWaiter(TagStep.Begin begin, TagOperationRegistry registry) {
+        for (Map.Entry<Long, Waiter> entry : waitersByAttemptId.entrySet()) {
+            if (entry.getKey() == begin.attemptId()) {
+                return false;
+            }
+            Waiter waiter = entry.getValue();
+            if (waiter.operation.conflictsWith(begin.operation())) {
+                long blockingId = findBlockingId(waiter.operation, registry);
+                if (blockingId == 0 || blockingId > waiter.lastEarlierId) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns the ID of the oldest open operation that conflicts with {@code operation}, or 0. */
+    private static long findBlockingId(TagOperation operation, TagOperationRegistry registry) {
+        return registry.openOperations().values().stream()
+                .filter(open -> open.begin().operation().conflictsWith(operation))
+                .mapToLong(OpenOperation::operationId)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private boolean isFull() {
+        return waitersByAttemptId.size() >= MAX_WAITER_COUNT
+                || waitersByAttemptId.values().stream()
+                                .mapToLong(waiter -> waiter.byteCount)
+                                .sum()
+                        >= MAX_WAITER_BYTES;
+    }
+}
