@@ -10,6 +10,9 @@ final class Costs {
     /** Finding a tag in the directory, or starting a step. */
     static final long OPEN = 150;
 
+    /** Finding the first name of a pattern or a tag range. */
+    static final long NAME_SEARCH = 2_000;
+
     /** Reading and decoding a cold tag's record. */
     static final long COLD_LOAD = 50_000;
 

@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -38,6 +39,14 @@ public final class Evaluator {
         long[] counts = new long[plans.size()];
         return new SlicedEvaluation<>(
                 workspace -> new SharedPasses(workspace, plans, version, interval, counts), () -> counts);
+    }
+
+    /** Returns for each of {@code matchers} whether it matches a tag of {@code version}. */
+    public static SlicedEvaluation<boolean[]> startMatchSearch(
+            List<Expression.TagMatcher> matchers, RangeVersion version) {
+        boolean[] hasMatch = new boolean[matchers.size()];
+        return new SlicedEvaluation<>(
+                workspace -> new MatchSearch(workspace, version, matchers, hasMatch), () -> hasMatch);
     }
 
     /** Computes the symmetric matrix of the cardinalities of all pairwise intersections. */

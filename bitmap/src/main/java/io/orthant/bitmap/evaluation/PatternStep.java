@@ -14,20 +14,30 @@ import java.util.function.Function;
 record PatternStep(Expression.TagMatcher matcher, Function<List<TagKey>, Step> stepFactory) implements Step {
     @Override
     public Operation start(Window window) {
-        Iterator<TagKey> keys = window.version.streamMatches(matcher).iterator();
+        MatchScan scan = new MatchScan(window.workspace, window.version, matcher);
         return new Sequence(window, new Iterator<>() {
+            private List<TagKey> group = new ArrayList<>();
+
             @Override
             public boolean hasNext() {
-                return keys.hasNext();
+                return scan.hasCandidates();
             }
 
             @Override
             public Step next() {
-                List<TagKey> group = new ArrayList<>();
-                while (group.size() < Clause.MAX_TAGS && keys.hasNext()) {
-                    group.add(keys.next());
+                while (group.size() < Clause.MAX_TAGS) {
+                    TagKey key = scan.findNextMatch();
+                    if (key == null) {
+                        break;
+                    }
+                    group.add(key);
                 }
-                return stepFactory.apply(group);
+                if (group.isEmpty() || (group.size() < Clause.MAX_TAGS && scan.hasCandidates())) {
+                    return _ -> Operation.FINISHED;
+                }
+                List<TagKey> completeGroup = group;
+                group = new ArrayList<>();
+                return stepFactory.apply(completeGroup);
             }
         });
     }

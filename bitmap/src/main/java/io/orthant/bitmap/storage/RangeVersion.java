@@ -165,10 +165,11 @@ public final class RangeVersion {
         return getContent().streamKeys(prefixKey, from);
     }
 
-    /** Returns the existing tags that {@code matcher} stands for, lazily. */
-    public Stream<TagKey> streamMatches(Expression.TagMatcher matcher) {
+    /** Returns the tags that {@code matcher} stands for, lazily. Those of a tag range include the tags of other ranges, which
+     * the caller skips with {@link #hasTag(TagKey)}. */
+    public Stream<TagKey> streamCandidates(Expression.TagMatcher matcher) {
         return matcher instanceof Expression.TagRange range
-                ? TagKey.streamRange(range).filter(this::hasTag)
+                ? TagKey.streamRange(range)
                 : streamTags(matcher.prefix(), null);
     }
 

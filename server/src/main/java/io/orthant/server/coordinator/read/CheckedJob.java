@@ -29,6 +29,9 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     /** About six typical counts. */
     private static final int MAX_CHEAP_OPERAND_COUNT = 128;
 
+    /** Hashing the users of a sample takes as long as reading this many dense tags. */
+    private static final int OPERANDS_PER_SAMPLE = 60;
+
     /** Bounds a frame, which every node parses. One expression of 10,000 names of 100 characters fits. */
     private static final int MAX_TEXT_LENGTH = 1 << 20;
 
@@ -76,10 +79,23 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                 texts.stream().map(ExpressionParser::parse).toList();
         List<Operand> operands = Operand.listAll(expressions);
         Job job = new Job(kind, List.copyOf(texts), operands.size(), Job.NO_PIN);
-        boolean isCheap = operands.size() + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
+        boolean isCheap = estimateCost(expressions) + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
                 && textLength <= MAX_CHEAP_TEXT_LENGTH
                 && operands.stream().allMatch(Operand::isTag);
         return new CheckedJob(job, operands, isCheap);
+    }
+
+    /** Returns the work of {@code expressions} in operands, of which each occurrence counts. */
+    private static long estimateCost(List<Expression> expressions) {
+        long cost = 0;
+        for (Expression expression : expressions) {
+            cost += switch (expression) {
+                case Expression.Sample _ -> OPERANDS_PER_SAMPLE;
+                case Expression.TagTerm _, Expression.All _ -> 1;
+                default -> estimateCost(expression.getChildren());
+            };
+        }
+        return cost;
     }
 
     CheckedJob withoutCheck() {

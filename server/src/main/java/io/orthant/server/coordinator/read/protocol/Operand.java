@@ -2,7 +2,6 @@ package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.storage.RangeVersion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,14 +20,6 @@ public record Operand(Expression.TagTerm term) {
 
     public boolean isTag() {
         return term instanceof Expression.Tag;
-    }
-
-    public boolean existsIn(RangeVersion version) {
-        return switch (term) {
-            case Expression.Tag tag -> version.hasTag(tag.name());
-            case Expression.TagMatcher matcher ->
-                version.streamMatches(matcher).findFirst().isPresent();
-        };
     }
 
     /** Returns the text by which a response lists this operand. */

@@ -8,7 +8,6 @@ import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
-import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.replica.ReadView;
@@ -16,7 +15,6 @@ import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.replica.ViewLease;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +80,7 @@ final class CompiledJobs {
     }
 
     /**
-     * Adds the other jobs to {@code task}; the values of the result are complete only once {@code task} is. The results of
+     * Adds the other jobs to {@code task}; the values and missing operands of the result are complete only once {@code task} is. The results of
      * the count plans are in {@code counts} from {@code countOffset} on.
      */
     Evaluation startEvaluation(
@@ -94,12 +92,10 @@ final class CompiledJobs {
             long costPerPlanNanos) {
         Map<List<Long>, ReadView> stagedViews = readsStagedCopies ? createStagedViews(task, view) : Map.of();
         long[] values = new long[valueCount];
-        BitSet missingOperands = new BitSet();
-        boolean[] isFoundByOperand = getFoundOperands(view);
+        OperandCheck operandCheck = new OperandCheck(getFoundOperands(view));
         List<String> tagNames = List.of();
         int countIndex = countOffset;
         int valueIndex = 0;
-        int operandIndex = 0;
         for (CompiledJob compiled : jobs) {
             RangeVersion version = getJobView(compiled, view, stagedViews).data();
             int planCount = compiled.plans().size();
@@ -139,14 +135,7 @@ final class CompiledJobs {
                 case CHECK_TAGS -> {}
             }
             valueIndex += compiled.job().getValueCount();
-            for (Operand operand : compiled.getCheckedOperands()) {
-                if (isFoundByOperand[operandIndex] || operand.existsIn(version)) {
-                    isFoundByOperand[operandIndex] = true;
-                } else {
-                    missingOperands.set(operandIndex);
-                }
-                operandIndex++;
-            }
+            operandCheck.addOperands(task, compiled.getCheckedOperands(), version);
         }
         return new Evaluation(
                 view.descriptor(),
@@ -154,7 +143,7 @@ final class CompiledJobs {
                 view.appliedIndex(),
                 view.leaderTerm(),
                 values,
-                missingOperands.toLongArray(),
+                operandCheck.createMissingWords(),
                 tagNames,
                 computeDigests(view, stagedViews),
                 costPerPlanNanos * countPlans.size(),
