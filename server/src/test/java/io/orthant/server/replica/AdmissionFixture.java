@@ -46,6 +46,17 @@ abstract class AdmissionFixture extends ReplicaHostFixture {
         return result;
     }
 
+    /** Afterwards n1 leads range 0 and n2 leads range 1, and each needs the other to commit. */
+    void splitLeadersAndStopThirdNode() {
+        split(1);
+        addUsers(1, 1);
+        simulation.runFor(Duration.ofSeconds(1));
+        hosts.get("n1").findReplica(1).transferLeadership("n2");
+        simulation.waitUntil(() -> hosts.get("n2").findReplica(1).isLeader(), TIMEOUT);
+        stopNode("n3");
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
     /** Proposes to range 0 on n1, once. */
     Outcome proposeOnce(Operation operation) {
         return awaitOutcome(startOperation("n1", 0, operation));

@@ -43,13 +43,7 @@ class FollowerBudgetTest extends AdmissionFixture {
 
     @Test
     void twoLeadersCommitEachOthersLargeEntries() {
-        split(1);
-        addUsers(1, 1);
-        simulation.runFor(Duration.ofSeconds(1));
-        hosts.get("n1").findReplica(1).transferLeadership("n2");
-        simulation.waitUntil(() -> hosts.get("n2").findReplica(1).isLeader(), TIMEOUT);
-        stopNode("n3");
-        simulation.runFor(Duration.ofSeconds(1));
+        splitLeadersAndStopThirdNode();
 
         CompletableFuture<Outcome> left = startOperation("n1", 0, createLargeUpdate(0, 3 << 20));
         CompletableFuture<Outcome> right = startOperation("n2", 1, createLargeUpdate(1, 3 << 20));

@@ -34,13 +34,7 @@ class SlowLinkTest extends AdmissionFixture {
 
     @Test
     void leadersSendEachOtherLargeEntriesWithoutAnElection() {
-        split(1);
-        addUsers(1, 1);
-        simulation.runFor(Duration.ofSeconds(1));
-        hosts.get("n1").findReplica(1).transferLeadership("n2");
-        simulation.waitUntil(() -> hosts.get("n2").findReplica(1).isLeader(), TIMEOUT);
-        stopNode("n3");
-        simulation.runFor(Duration.ofSeconds(1));
+        splitLeadersAndStopThirdNode();
         List<Long> terms = listTerms();
         limitBandwidth();
 
