@@ -30,10 +30,13 @@ The leader compares before it proposes, with one proposal per cursor in flight, 
 effect, since a deposed leader could otherwise answer. A split leaves the cursors in the left half; copies would multiply as the producer tables did.
 
 The producer IDs are unchanged, and the bounds are still committed to Kafka. So a consumer takes over from one without cursors, even after its crash.
+With real processes, a killed consumer of 69a9d54 had applied 40,000 of 500,000 pairs, and its successor changed exactly the other 460,000.
 
 ## Costs
 
-- One more replicated write before each request, in series with it, and one when a partition becomes idle. The throughput was not measured.
+- One more replicated write before each request, in series with it, and one when a partition becomes idle. Alternating runs of 5 million pairs
+  took 49, 85, 93 and 80 s with the consumer of 69a9d54, and 95, 93 and 89 s with this one. Three nodes on four busy cores were the limit, so that
+  does not show the cost for a fast cluster.
 - Every partition now waits while the first range is unavailable.
 - The nodes must be upgraded before the consumers. Two new messages between nodes, which older nodes skip.
 - At most 20,000 cursors. Nothing deletes those of a retired group automatically, because an expiry is the bug.
