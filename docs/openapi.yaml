@@ -837,7 +837,7 @@ paths:
     get:
       operationId: checkReadiness
       tags: [Monitoring]
-      summary: Succeed once the node has joined and can coordinate requests
+      summary: Succeed once the node has joined and warmed up, also if it is cut off later
       security: []
       responses:
         "200": { $ref: "#/components/responses/Done" }
