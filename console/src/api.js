@@ -1,5 +1,7 @@
 // Calls to the node that served this page.
 
+import { isWellFormedProblem, isWellFormedResponse } from "./responses.js";
+
 /** @typedef {{ tag: string, count: number }} TagCount */
 /** @typedef {{ tags: TagCount[], next_tag: string | null }} TagPage */
 /** @typedef {{ status?: number, code?: string, detail?: string, position?: number }} Problem */
@@ -12,6 +14,11 @@ const DEFAULT_TIMEOUT_MILLIS = 5000;
 /** Lets the node's own timeout error, which names the cause, arrive first. */
 const TIMEOUT_MARGIN_MILLIS = 4000;
 
+const CLUSTER_HEADER = "orthant-cluster";
+
+/** The first cluster ID that a response has named. Every later request names it. @type {string | null} */
+let clusterId = null;
+
 /** Dispatches "unauthenticated" when the node refuses the token. */
 export const sessionEvents = new EventTarget();
 
@@ -21,8 +28,11 @@ export class ApiError extends Error {
     // The console offers no such option, so the hint about it is left out.
     super(problem.detail?.replace(/; allow_unknown_tags .*$/, ""));
     this.code = problem.code;
-    /** Whether the request certainly had no effect. */
-    this.isRefusal = problem.status !== undefined && problem.status < 500;
+    /**
+     * Whether the request certainly had no effect. A browser or a proxy resends a request whose connection was reset,
+     * so an error that can arise between two copies says nothing about the first one.
+     */
+    this.isRefusal = problem.status !== undefined && problem.status < 500 && ![401, 421, 429].includes(problem.status);
     this.position = problem.position;
   }
 }
@@ -58,17 +68,36 @@ export function hasToken() {
  */
 export async function sendRequest(target, body, signal) {
   const headers = new Headers(hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {});
+  if (clusterId !== null) {
+    headers.set(CLUSTER_HEADER, clusterId);
+  }
   const content = body === null ? {} : { method: "POST", body: JSON.stringify(body) };
-  const response = await fetch(`v1/${target}`, { headers, signal, ...content }).catch((error) => {
+  // A followed redirect would return the response to another request.
+  const response = await fetch(`v1/${target}`, { headers, signal, redirect: "manual", ...content }).catch((error) => {
     throw signal?.aborted ? error : createTransportError();
   });
-  if (response.ok) {
+  const responseClusterId = response.headers.get(CLUSTER_HEADER);
+  clusterId ??= responseClusterId;
+  if (responseClusterId !== null && responseClusterId !== clusterId) {
+    throw new ApiError({
+      code: "wrong_cluster",
+      detail: `This address now leads to another cluster, ${responseClusterId} instead of ${clusterId}. Reload the page to use it.`,
+    });
+  }
+  if (response.status === 200) {
     return response;
   }
   if (response.status === 401) {
     sessionEvents.dispatchEvent(new Event("unauthenticated"));
   }
-  throw new ApiError(await response.json().catch(() => ({ detail: `HTTP status ${response.status}` })));
+  const problem = await response.json().catch(() => null);
+  throw isWellFormedProblem(response.status, problem) ? new ApiError(problem) : createForeignResponseError(response);
+}
+
+/** @param {Response} response */
+function createForeignResponseError(response) {
+  const kind = response.type === "opaqueredirect" ? "a redirect" : `HTTP status ${response.status}`;
+  return new ApiError({ code: "transport", detail: `The response (${kind}) is not from an Orthant node.` });
 }
 
 function createTransportError() {
@@ -84,7 +113,12 @@ function createTransportError() {
 async function requestJson(target, body, signal) {
   const timeout = AbortSignal.timeout(Number(body?.timeout_ms ?? DEFAULT_TIMEOUT_MILLIS) + TIMEOUT_MARGIN_MILLIS);
   try {
-    return await (await sendRequest(target, body, signal ? AbortSignal.any([signal, timeout]) : timeout)).json();
+    const response = await sendRequest(target, body, signal ? AbortSignal.any([signal, timeout]) : timeout);
+    const result = await response.json();
+    if (!isWellFormedResponse(target, result)) {
+      throw createForeignResponseError(response);
+    }
+    return result;
   } catch (error) {
     throw error instanceof ApiError || signal?.aborted ? error : createTransportError();
   }

@@ -8,7 +8,7 @@ import { Editor } from "./editor.js";
 import { computeShare, formatCount, formatShare } from "./format.js";
 import { LatestTask } from "./latest-task.js";
 import { readLinkState, updateLinkState } from "./link-state.js";
-import { loadOverlap, MAX_COMPARISON_COUNT } from "./overlap.js";
+import { loadOverlap } from "./overlap.js";
 import { Panel } from "./panel.js";
 import { splitTokens } from "./syntax.js";
 import { TagBrowser } from "./tag-browser.js";
@@ -36,8 +36,10 @@ export class AudienceView {
   #prefix = getElement("breakdown-prefix", HTMLInputElement);
   /** @type {string[]} */
   #roles = [];
-  /** The expression of the count on display. @type {string | null} */
+  /** The editor's expression once it is counted, and null after each edit. @type {string | null} */
   #countedExpression = null;
+  /** The expression of the last successful count, which stays on display during an edit. @type {string | null} */
+  #lastCountedExpression = null;
   /** The audience's count and the total of the last refresh. A change shows that the charts are outdated. */
   #lastCounts = { count: 0, total: 0 };
   #isInOutage = false;
@@ -55,8 +57,9 @@ export class AudienceView {
       const input = getElement("comparison", HTMLInputElement);
       const comparisons = new Set([...readLinkState().comparisons, input.value.trim()].filter(Boolean));
       input.value = "";
-      this.#setComparisons([...comparisons].slice(-MAX_COMPARISON_COUNT));
+      this.#setComparisons([...comparisons]);
     });
+    getElement("audience-view", HTMLElement).addEventListener("click", ignoreRepeatedClick, { capture: true });
   }
 
   /** @param {string[]} roles */
@@ -79,7 +82,7 @@ export class AudienceView {
   }
 
   #handleSave() {
-    this.#count.ariaBusy = "true";
+    this.#setCountOutdated(true);
     this.#scheduleCount(0);
     this.#loadCharts(0);
     this.#refreshTags();
@@ -93,7 +96,7 @@ export class AudienceView {
   #handleEdit(delayMillis) {
     updateLinkState({ expression: this.#editor.text });
     this.#setCountedExpression(null);
-    this.#count.ariaBusy = "true";
+    this.#setCountOutdated(true);
     this.#breakdown.suspend();
     this.#overlap.suspend();
     this.#scheduleCount(delayMillis);
@@ -119,6 +122,7 @@ export class AudienceView {
         this.#invalidateCharts();
       }
       this.#lastCounts = { count, total };
+      this.#lastCountedExpression = expression;
       if (this.#isInOutage) {
         this.#isInOutage = false;
         this.#refreshTags();
@@ -128,9 +132,22 @@ export class AudienceView {
     this.#countTask.schedule(delayMillis, updateCount, (error) => this.#showFailure(expression, error));
   }
 
+  /** @param {boolean} isOutdated */
+  #setCountOutdated(isOutdated) {
+    for (const id of ["count", "count-share", "count-detail"]) {
+      getElement(id, HTMLElement).ariaBusy = String(isOutdated);
+    }
+  }
+
   #showStall() {
-    this.#count.ariaBusy = "true";
-    setText(getElement("count-title", HTMLElement), "Last known count");
+    if (this.#lastCountedExpression === this.#getExpression()) {
+      setText(getElement("count-title", HTMLElement), "Last known count");
+    } else {
+      this.#showCount("–", 0, "");
+      this.#breakdown.clearContent();
+      this.#overlap.clearContent();
+    }
+    this.#setCountOutdated(true);
     this.#showMessage("The node has not answered yet. The figures on this page may be out of date.", null, true);
     this.#invalidateCharts();
   }
@@ -162,7 +179,7 @@ export class AudienceView {
   #showCount(text, share, detail) {
     setText(getElement("count-title", HTMLElement), "Exact count");
     setText(this.#count, text);
-    this.#count.ariaBusy = "false";
+    this.#setCountOutdated(false);
     setVariables(getElement("count-share", HTMLElement), { share });
     getElement("count-detail", HTMLElement).textContent = detail;
   }
@@ -265,6 +282,16 @@ export class AudienceView {
     if (expression !== null) {
       this.#overlap.load(delayMillis, (signal) => loadOverlap(expression, readLinkState().comparisons, signal));
     }
+  }
+}
+
+/**
+ * The first click of a double click can put another button under the pointer.
+ * @param {MouseEvent} event
+ */
+function ignoreRepeatedClick(event) {
+  if (event.detail > 1) {
+    event.stopPropagation();
   }
 }
 

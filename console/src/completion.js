@@ -58,10 +58,9 @@ export class CompletionList {
       const keywords = Object.entries(expectsOperator ? OPERATORS : FUNCTIONS)
         .filter(([keyword]) => keyword.startsWith(word.text.toUpperCase()))
         .map(([text, detail]) => ({ text, detail }));
-      const choices = [
-        ...tags.map(({ tag, count }) => ({ text: quoteTag(tag), detail: formatCompact(count) })),
-        ...keywords,
-      ];
+      const tagChoices = tags.map(({ tag, count }) => ({ text: quoteTag(tag), detail: formatCompact(count) }));
+      // Enter and Tab take the first choice, which must not turn a complete keyword into a tag.
+      const choices = token?.kind === "keyword" ? [...keywords, ...tagChoices] : [...tagChoices, ...keywords];
       const isComplete = choices.length === 1 && choices[0].text.trim() === word.text;
       this.#open(isComplete ? [] : choices.map((choice) => ({ ...choice, start: word.start, end: word.end })));
     };

@@ -43,6 +43,11 @@ export class FormDialog {
     }
   }
 
+  /** Acts like the Cancel button. */
+  cancel() {
+    this.#cancelAction();
+  }
+
   /** Keeps the dialog open until the running action ends. For a request that takes effect even if it is aborted. */
   disableCancellation() {
     this.#isCancellable = false;

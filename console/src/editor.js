@@ -5,6 +5,9 @@ import { createElement, getElement, setVariables } from "./dom.js";
 import { planInsertion } from "./insertion.js";
 import { quoteTag, splitTokens } from "./syntax.js";
 
+/** The layout of one element per token takes quadratic time, so a longer expression is shown without colors. */
+const MAX_HIGHLIGHTED_TOKEN_COUNT = 1000;
+
 export class Editor {
   #input = getElement("expression", HTMLTextAreaElement);
   #highlight = getElement("expression-highlight", HTMLElement);
@@ -50,8 +53,17 @@ export class Editor {
    */
   intersectWithTag(tag) {
     const hasWeakerOperator = splitTokens(this.text).some(({ text }) => /^x?or$/i.test(text));
-    const audience = hasWeakerOperator ? `(${this.text.trim()})` : this.text.trim();
-    this.#replaceText(audience === "" ? quoteTag(tag) : `${audience} AND ${quoteTag(tag)}`, 0, this.text.length);
+    const start = this.text.length - this.text.trimStart().length;
+    const end = this.text.trimEnd().length;
+    // The text itself is not inserted again, which takes time quadratic in its number of lines.
+    if (end === 0) {
+      this.#replaceText(quoteTag(tag), 0, this.text.length);
+    } else if (hasWeakerOperator) {
+      this.#replaceText("(", start, start);
+      this.#replaceText(`) AND ${quoteTag(tag)}`, end + 1, this.text.length);
+    } else {
+      this.#replaceText(` AND ${quoteTag(tag)}`, end, this.text.length);
+    }
   }
 
   /**
@@ -59,17 +71,27 @@ export class Editor {
    * @param {number | null} errorIndex
    */
   markError(errorIndex) {
-    const tokens = splitTokens(this.text);
-    const spans = tokens.map(({ kind, text }) => createElement("span", { className: kind }, text));
+    // Each read of these properties takes time linear in the length of the text.
+    const { value: text, selectionStart } = this.#input;
+    const tokens = splitTokens(text);
+    const errorToken = errorIndex === null ? undefined : tokens.find(({ end }) => errorIndex < end);
+    const caretToken = tokens.find(({ end }) => selectionStart <= end);
+    const isHighlighted = tokens.length <= MAX_HIGHLIGHTED_TOKEN_COUNT;
     // The last span also gives a trailing line break its height.
-    spans.push(createElement("span", {}, "\u00a0"));
-    if (errorIndex !== null) {
-      spans.at(tokens.findIndex(({ end }) => errorIndex < end))?.classList.add("invalid");
+    const endSpan = createElement("span", { className: errorIndex !== null && !errorToken ? "invalid" : "" }, "\u00a0");
+    let anchor = endSpan;
+    let plainStart = 0;
+    const nodes = [];
+    for (const token of tokens.filter((token) => isHighlighted || token === errorToken || token === caretToken)) {
+      const span = createElement("span", { className: isHighlighted ? token.kind : "" }, token.text);
+      span.classList.toggle("invalid", token === errorToken);
+      anchor = token === caretToken ? span : anchor;
+      nodes.push(text.slice(plainStart, token.start), span);
+      plainStart = token.end;
     }
     this.#input.ariaInvalid = String(errorIndex !== null);
-    this.#highlight.replaceChildren(...spans);
-    const anchor = spans.at(tokens.findIndex(({ end }) => this.#input.selectionStart <= end));
-    if (anchor !== undefined && this.#input.parentElement !== null) {
+    this.#highlight.replaceChildren(...nodes, text.slice(plainStart), endSpan);
+    if (this.#input.parentElement !== null) {
       setVariables(this.#input.parentElement, { left: anchor.offsetLeft, top: anchor.offsetTop + anchor.offsetHeight });
     }
   }

@@ -2,8 +2,16 @@
 
 export const formatCount = new Intl.NumberFormat(undefined, { maximumFractionDigits: 0 }).format;
 
-export const formatCompact = new Intl.NumberFormat(undefined, { notation: "compact", maximumSignificantDigits: 3 })
-  .format;
+const compactFormat = new Intl.NumberFormat(undefined, { notation: "compact", maximumSignificantDigits: 3 });
+
+/**
+ * Rounds only where a unit such as K shows it. Some locales have no unit for thousands.
+ * @param {number | bigint} count
+ */
+export function formatCompact(count) {
+  const hasUnit = compactFormat.formatToParts(count).some(({ type }) => type === "compact");
+  return hasUnit ? compactFormat.format(count) : formatCount(count);
+}
 
 export const formatDecimal = new Intl.NumberFormat(undefined, { minimumFractionDigits: 2, maximumFractionDigits: 2 })
   .format;

@@ -2,15 +2,37 @@
 
 /** @typedef {{ view: string, expression: string, prefix: string, comparisons: string[] }} LinkState */
 
+/** Browsers ignore or refuse frequent history updates; the lowest limit is Safari's 100 in 30 s. */
+const MIN_WRITE_INTERVAL_MILLIS = 350;
+
+/** The current state, which the address bar may lag behind. */
+let fragment = location.hash;
+/** The address bar's fragment at the last read or write. Another value means that the user has navigated. */
+let observedHash = location.hash;
+let lastWriteMillis = -MIN_WRITE_INTERVAL_MILLIS;
+let writeTimer = 0;
+
+function getFragment() {
+  if (location.hash !== observedHash) {
+    observedHash = location.hash;
+    fragment = location.hash;
+  }
+  return fragment;
+}
+
 /** @returns {LinkState} */
 export function readLinkState() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+  const parameters = new URLSearchParams(getFragment().slice(1));
   return {
     view: parameters.get("view") ?? "",
     expression: parameters.get("expression") ?? "",
     prefix: parameters.get("prefix") ?? "",
     comparisons: parameters.getAll("compare"),
   };
+}
+
+export function formatLink() {
+  return new URL(getFragment() || "#", location.href).href;
 }
 
 /** @param {LinkState} state */
@@ -21,5 +43,14 @@ export function formatFragment({ comparisons, ...fields }) {
 
 /** @param {Partial<LinkState>} changes */
 export function updateLinkState(changes) {
-  history.replaceState(null, "", formatFragment({ ...readLinkState(), ...changes }));
+  fragment = formatFragment({ ...readLinkState(), ...changes });
+  clearTimeout(writeTimer);
+  writeTimer = setTimeout(writeAddressBar, lastWriteMillis + MIN_WRITE_INTERVAL_MILLIS - performance.now());
+}
+
+export function writeAddressBar() {
+  clearTimeout(writeTimer);
+  lastWriteMillis = performance.now();
+  history.replaceState(null, "", formatLink());
+  observedHash = location.hash;
 }

@@ -4,7 +4,7 @@ import { AudienceView } from "./audience-view.js";
 import { ClusterView } from "./cluster-view.js";
 import { getElement } from "./dom.js";
 import { cancelIdTypeLoad, loadIdType } from "./id-type.js";
-import { formatFragment, readLinkState } from "./link-state.js";
+import { formatFragment, readLinkState, writeAddressBar } from "./link-state.js";
 import { startSession } from "./session.js";
 
 const views = { audience: new AudienceView(), cluster: new ClusterView() };
@@ -31,6 +31,7 @@ for (const [id, view] of [
   const link = getElement(id, HTMLAnchorElement);
   // The link keeps the audience, which has changed since the page was loaded.
   link.addEventListener("click", () => {
+    writeAddressBar();
     link.href = formatFragment({ ...readLinkState(), view });
   });
 }

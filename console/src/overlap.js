@@ -6,7 +6,7 @@ import { computeShare, formatCompact, formatCount, formatShare } from "./format.
 import { listOperands } from "./syntax.js";
 
 /** More columns do not fit beside the breakdown. */
-export const MAX_COMPARISON_COUNT = 5;
+const MAX_COMPARISON_COUNT = 5;
 
 /**
  * Compares the audience with `comparisons`, and with its own tags in the columns that remain.
@@ -15,14 +15,17 @@ export const MAX_COMPARISON_COUNT = 5;
  * @param {AbortSignal} signal
  */
 export async function loadOverlap(expression, comparisons, signal) {
-  const others = [...new Set([...comparisons, ...listOperands(expression)])]
-    .filter((other) => other !== expression.trim())
-    .slice(0, MAX_COMPARISON_COUNT);
+  const listOthers = (/** @type {string[]} */ candidates) =>
+    [...new Set(candidates)].filter((other) => other !== expression.trim());
+  const others = listOthers([...comparisons, ...listOperands(expression)]).slice(0, MAX_COMPARISON_COUNT);
+  const omissions = listOthers(comparisons)
+    .slice(MAX_COMPARISON_COUNT)
+    .map((other) => createOmission(other, `the limit is ${MAX_COMPARISON_COUNT} comparisons; remove another one`));
   if (others.length === 0) {
     return createPlaceholder("Combine several tags, or add an expression to compare with.");
   }
   try {
-    return await loadTable(expression, others, signal);
+    return createElement("div", {}, ...omissions, await loadTable(expression, others, signal));
   } catch (error) {
     if (!isExpressionError(error)) {
       throw error;
@@ -32,7 +35,15 @@ export async function loadOverlap(expression, comparisons, signal) {
   const messages = await Promise.all(others.map((other) => checkComparison(other, signal)));
   const validOthers = others.filter((_, index) => messages[index] === null);
   const tables = validOthers.length === 0 ? [] : [await loadTable(expression, validOthers, signal)];
-  return createElement("div", {}, ...messages.filter((message) => message !== null), ...tables);
+  return createElement("div", {}, ...messages.filter((message) => message !== null), ...omissions, ...tables);
+}
+
+/**
+ * @param {string} expression
+ * @param {string} reason
+ */
+function createOmission(expression, reason) {
+  return createElement("p", { className: "message error" }, `Left out ${expression}: ${reason}`);
 }
 
 /**
@@ -48,7 +59,7 @@ async function checkComparison(expression, signal) {
     if (!isExpressionError(error)) {
       throw error;
     }
-    return createElement("p", { className: "message error" }, `Left out ${expression}: ${describeError(error)}`);
+    return createOmission(expression, describeError(error));
   }
 }
 

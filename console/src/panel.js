@@ -4,9 +4,15 @@ import { LatestTask } from "./latest-task.js";
 /** Content can change while the count does not, so every panel also reloads periodically. */
 const MIN_REFRESH_MILLIS = 10_000;
 
-/** Delays as multiples of the last load's duration, which keep an open page from loading the cluster. */
+/** Delays as multiples of a load's cost, which keep an open page from loading the cluster. */
 const REFRESH_DELAY_FACTOR = 50;
 const INVALIDATION_DELAY_FACTOR = 10;
+
+/** Bounds both delays, since a slow network or an overloaded node looks like a costly load. */
+const MAX_DELAY_MILLIS = 30_000;
+
+/** The cost is the shortest duration among this many loads, so a pause of the node does not count as cost. */
+const COST_SAMPLE_COUNT = 3;
 
 const FIRST_RETRY_MILLIS = 1000;
 const MAX_RETRY_MILLIS = 16_000;
@@ -20,6 +26,8 @@ export class Panel {
   /** The earliest time at which `invalidate` may reload; null until the pending load succeeds. @type {number | null} */
   #earliestReloadMillis = null;
   #hasChangedDuringLoad = false;
+  /** @type {number[]} */
+  #recentDurationsMillis = Array(COST_SAMPLE_COUNT).fill(0);
 
   /** @param {string} id */
   constructor(id) {
@@ -51,6 +59,10 @@ export class Panel {
     this.#markOutdated();
   }
 
+  clearContent() {
+    this.#element.replaceChildren();
+  }
+
   #markOutdated() {
     this.#element.ariaBusy = "true";
   }
@@ -75,9 +87,11 @@ export class Panel {
       const content = await loadContent(signal);
       signal.throwIfAborted();
       this.#showContent(content);
-      const durationMillis = performance.now() - startMillis;
-      this.#earliestReloadMillis = performance.now() + INVALIDATION_DELAY_FACTOR * durationMillis;
-      this.#scheduleLoad(Math.max(MIN_REFRESH_MILLIS, REFRESH_DELAY_FACTOR * durationMillis));
+      this.#recentDurationsMillis = [...this.#recentDurationsMillis.slice(1), performance.now() - startMillis];
+      const computeDelay = (/** @type {number} */ factor) =>
+        Math.min(MAX_DELAY_MILLIS, factor * Math.min(...this.#recentDurationsMillis));
+      this.#earliestReloadMillis = performance.now() + computeDelay(INVALIDATION_DELAY_FACTOR);
+      this.#scheduleLoad(Math.max(MIN_REFRESH_MILLIS, computeDelay(REFRESH_DELAY_FACTOR)));
       if (this.#hasChangedDuringLoad) {
         this.invalidate();
       }

@@ -71,6 +71,35 @@ export function quoteTag(name) {
 }
 
 /**
+ * Returns the form in which a node stores `name`.
+ * @param {string} name
+ */
+export function normalizeTag(name) {
+  return name.normalize("NFC").replace(/[\u00a0\u2007\u202f]/g, " ");
+}
+
+/**
+ * Returns false only if the valid `expression` certainly does not read `tag`, which is in its normal form.
+ * @param {string} expression
+ * @param {string} tag
+ */
+export function mayReadTag(expression, tag) {
+  const tokens = splitTokens(expression).filter((token) => token.kind !== "space");
+  return tokens.some(({ kind, text, name }, index) => {
+    if (kind === "keyword" && /^to$/i.test(text)) {
+      // Every tag of a range starts with the common prefix of its ends, up to a digit: digits compare as numbers.
+      const [first, last] = [index - 1, index + 1].map((endIndex) => normalizeTag(tokens[endIndex]?.name ?? ""));
+      let length = 0;
+      while (length < first.length && first[length] === last[length] && !/\d/.test(first[length])) {
+        length++;
+      }
+      return tag.startsWith(first.slice(0, length));
+    }
+    return kind === "pattern" || text === "*" ? tag.startsWith(normalizeTag(name)) : normalizeTag(name) === tag;
+  });
+}
+
+/**
  * Returns the distinct tags of `expression`, each as an expression.
  * @param {string} expression
  */

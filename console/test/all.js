@@ -1,5 +1,9 @@
 // One process runs all tests, so that they share the cluster of fixture.js.
 
 import "./insertion.test.js";
+import "./syntax.test.js";
 import "./console.test.js";
+import "./input.test.js";
+import "./figures.test.js";
+import "./outcomes.test.js";
 import "./faults.test.js";

@@ -11,6 +11,8 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const ORTHANT = fileURLToPath(new URL("../../bin/orthant", import.meta.url));
+/** CONSOLE_TEST_PORTS, such as 16000-17999, overrides the range. */
+const [MIN_PORT, MAX_PORT] = (process.env.CONSOLE_TEST_PORTS ?? "20000-29999").split("-").map(Number);
 export const NODE_COUNT = 3;
 export const MARKUP_TAG = '<img src=x onerror="alert(1)">';
 export const USER_COUNT = 3000;
@@ -49,9 +51,9 @@ function isPortFree(port) {
 }
 
 /** Searches below the ephemeral ports, which an outgoing connection could take before the nodes start. */
-async function findBasePort() {
+export async function findBasePort() {
   for (;;) {
-    const basePort = 20_000 + Math.floor(Math.random() * 10_000);
+    const basePort = MIN_PORT + Math.floor(Math.random() * (MAX_PORT - MIN_PORT - 2 * NODE_COUNT));
     const checks = Array.from({ length: 2 * NODE_COUNT }, (_, offset) => isPortFree(basePort + offset));
     if ((await Promise.all(checks)).every(Boolean)) {
       return basePort;
@@ -86,6 +88,11 @@ after(async () => {
   rmSync(directory, { recursive: true });
 });
 
+/** Returns what a TLS client needs to reach the node at index 0. */
+export function getNodeAddress() {
+  return { host: "127.0.0.1", port: new URL(url).port, ca: readFileSync(join(directory, "security", "ca.pem")) };
+}
+
 export function readAdminToken() {
   return readFileSync(adminTokenFile, "utf8").trim();
 }
@@ -100,17 +107,17 @@ export function startStoppedNodes() {
 }
 
 /** Signs in, unless `token` is null. */
-export async function openPage(fragment = "", token = readAdminToken()) {
+export async function openPage(fragment = "", token = readAdminToken(), { origin = url, locale = "en-US" } = {}) {
   const context = await browser.newContext({
     ignoreHTTPSErrors: true,
-    locale: "en-US",
+    locale,
     permissions: ["clipboard-read", "clipboard-write"],
   });
   const page = await context.newPage();
   page.on("pageerror", (error) => incidents.push(error.message));
   page.on("dialog", (dialog) => incidents.push(dialog.message()));
-  page.on("request", (request) => request.url().includes(url) || incidents.push(request.url()));
-  await page.goto(`${url}/${fragment}`);
+  page.on("request", (request) => request.url().includes(origin) || incidents.push(request.url()));
+  await page.goto(`${origin}/${fragment}`);
   if (token !== null) {
     await submitToken(page, token);
   }
