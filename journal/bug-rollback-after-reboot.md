@@ -55,4 +55,7 @@ virtual machine that is restored with its memory, which equals a plain restart o
 satisfied; it now first waits for the log message and the gauges. Three tests of `RebootTest` are expected to fail, for the cases above.
 
 The simulator used to discard every violation of a run with an undetectable rollback, and kept the witnesses reachable until the node had started. It rolls back one disk of at least three, which is never
-impossible, so both allowances are gone. The planted bug `no-reboot-wait` removes the fix.
+impossible, so both allowances are gone. The planted bug `no-reboot-wait` removes the fix. At first 1,000 seeds missed it, because the lagging
+node always knew a later position than the snapshot. With snapshots taken after that node is cut off, seed 47 finds it.
+
+The wait also masks the loss of older defenses: tests of witnesses, copies and damaged logs would pass without their detection, so they now assert the replica's grade.

@@ -2,6 +2,7 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.raft.StateLoss;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +145,16 @@ class DiskFaultTest extends ReplicaHostFixture {
     void nodeOutsideTheGroupRevealsARollbackAfterAReboot() {
         clusterNodeIds = List.copyOf(machines.keySet());
         restoreNode("n2", copyDiskAndWriteWithoutThirdReplica(Duration.ZERO), true);
+        assertNoAttestation("n2");
+        assertThat(getStateLoss("n2")).isEqualTo(StateLoss.CERTAIN);
+        assertRangeWaitsForFormerLeader();
+    }
+
+    @Test
+    void copyOfADataDirectoryIsSuspectedAlsoAfterAReboot() {
+        restoreNode("n2", copyDiskAndWriteWithoutThirdReplica(Duration.ZERO), false);
+        assertNoAttestation("n2");
+        assertThat(getStateLoss("n2")).isEqualTo(StateLoss.SUSPECTED);
         assertRangeWaitsForFormerLeader();
     }
 

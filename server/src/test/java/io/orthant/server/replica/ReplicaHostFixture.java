@@ -9,6 +9,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.raft.StateLoss;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
@@ -243,6 +244,11 @@ abstract class ReplicaHostFixture {
                     },
                     TIMEOUT);
         }
+    }
+
+    /** Any reboot keeps a replica from serving, so only its grade shows that evidence was noticed. */
+    StateLoss getStateLoss(String nodeId) {
+        return hosts.get(nodeId).findReplica(0).getRaft().getStateLossAt(Long.MAX_VALUE);
     }
 
     SimulatedDisk getDisk(String nodeId) {

@@ -7,6 +7,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.RaftMessage;
+import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.SimulatedDisk;
@@ -183,6 +184,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         startNode("n2");
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
+        assertThat(getStateLoss("n2")).isEqualTo(StateLoss.CERTAIN);
 
         startNode("n3");
         awaitCount(0, 20, "n1", "n2", "n3");
@@ -200,6 +202,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         restoreNode("n2", oldDisk, true);
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
+        assertThat(getStateLoss("n2")).isEqualTo(StateLoss.CERTAIN);
         simulation.getNetwork().healLinks();
         startNode("n1");
         awaitCount(0, 21, "n1", "n2", "n3");
@@ -223,6 +226,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(hosts.get("n2").findReplica(0).attest()).isNull();
         assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
+        assertThat(getStateLoss("n2")).isIn(StateLoss.SUSPECTED, StateLoss.CERTAIN);
 
         startNode("n1");
         awaitCount(0, 1, "n1", "n2", "n3");
