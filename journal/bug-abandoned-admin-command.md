@@ -33,6 +33,14 @@ The clients fetch the token themselves with `prepare`. For other programs the no
 
 A drain checks the fence only before its two writes. Checking in every round would let a waiting `drain` and `remove` of one node supersede each other for ever.
 
+## What the first version got wrong
+
+An independent tester (a model), area `cluster-fixes`, found both:
+
+- Eight callers of one command timed out together. I registered a token when its command arrived, so each arrival made all waiting commands stale, and their retries
+  arrived before any had written. My test had five callers; six still passed. Now only a command that writes at once registers its token, and one whose value is already in place succeeds.
+- A revocation that got 404 wrote nothing, so a delayed creation could follow it. It now writes the unchanged value first.
+
 ## Cost
 
 A command takes two log entries of the system range, or three from the clients, where it took none to two, and has two audit entries. Wire: two optional fields.
@@ -40,4 +48,5 @@ While the controller runs the previous release, no token is issued and commands 
 
 ## Test
 
-`CommandFenceTest`. All eight cases fail with the fence and the disconnect check removed.
+`CommandFenceTest`. Eight cases fail with the fence and the disconnect check removed, and `manyCallersOfOneCommandAllSucceed` with the first version.
+`TokenScenarioTest.revocationOfAnUnknownNameFencesItsDelayedCreation`.

@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -174,7 +175,13 @@ public final class BackupCoordinator {
         Map<String, CompletableFuture<TaskStatus>> resultsByNodeId = new LinkedHashMap<>();
         for (NodeInfo node : view.getNodes()) {
             if (node.state().isRunning() && !node.nodeId().equals(environment.nodeId())) {
-                resultsByNodeId.put(node.nodeId(), tasks.runTask(node.nodeId(), name, new LocateTask(file)));
+                resultsByNodeId.put(
+                        node.nodeId(),
+                        tasks.runTask(node.nodeId(), name, new LocateTask(file))
+                                .completeOnTimeout(
+                                        new TaskStatus(0, State.INTERRUPTED, null, "its file system is stalled"),
+                                        TaskClient.SILENCE_NANOS,
+                                        TimeUnit.NANOSECONDS));
             }
         }
         boolean isConfirmed = resultsByNodeId.isEmpty();

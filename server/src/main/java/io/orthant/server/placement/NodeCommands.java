@@ -67,15 +67,15 @@ final class NodeCommands {
 
     /** Without a change it rewrites the current value, which proves that no other controller has replaced this one. */
     boolean compareAndSetMetadata(PendingCommand pending, AdminCommand.CompareAndSetMetadata command) {
-        if (pending.completedWriteCount > 0) {
-            return true;
+        if (pending.completedWriteCount > 0 || writer.isWriting()) {
+            return pending.completedWriteCount > 0;
         }
         String key = MetadataKeys.USER_PREFIX + command.key();
         Long fencingToken = pending.request.fencingToken();
         String currentValue = directory.getUserMetadata().get(command.key());
-        boolean isAdmitted = fence.tryAdmit(key, fencingToken);
-        String value =
-                isAdmitted && Objects.equals(currentValue, command.expectedValue()) ? command.value() : currentValue;
+        boolean isApplicable =
+                Objects.equals(currentValue, command.expectedValue()) || Objects.equals(currentValue, command.value());
+        String value = isApplicable && fence.tryAdmit(key, fencingToken) ? command.value() : currentValue;
         // A command whose value is in place has succeeded: an earlier controller may have written it without replying.
         if (fencingToken != null && !Objects.equals(value, command.value())) {
             throw CommandFence.createStaleError();
@@ -145,9 +145,13 @@ final class NodeCommands {
         }
     }
 
+    /** Only a command that writes at once fences others. Waiting ones would supersede each other without end. */
     private boolean writeFenced(PendingCommand pending, int writeIndex, String key, @Nullable String value) {
-        if (pending.completedWriteCount == writeIndex) {
-            fence.admit(key, pending.request.fencingToken());
+        if (pending.completedWriteCount == writeIndex
+                && !writer.isWriting()
+                && !fence.tryAdmit(key, pending.request.fencingToken())
+                && !Objects.equals(value, directory.getMetadata().values().get(key))) {
+            throw CommandFence.createStaleError();
         }
         return writeOnce(pending, writeIndex, key, value);
     }

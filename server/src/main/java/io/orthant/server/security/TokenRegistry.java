@@ -144,8 +144,12 @@ public final class TokenRegistry {
         String key = TokenTable.getKey(name, requireBootstrapHash());
         long startNanos = loop.getNanoTime();
         AtomicReference<String> revokedHash = new AtomicReference<>("");
-        return admin.updateMetadata(key, () -> encodeRevocation(key, name, revokedHash::set), options)
+        return admin.updateMetadata(key, () -> encodeRevocation(key, revokedHash::set), options)
                 .thenCompose(_ -> {
+                    if (revokedHash.get().isEmpty()) {
+                        throw new OrthantException(
+                                ErrorCode.NOT_FOUND, "name: no token is named " + TagNames.describe(name));
+                    }
                     if (getTable().getPrincipalsByHash().containsKey(revokedHash.get())) {
                         throw new OrthantException(
                                 ErrorCode.INTERNAL,
@@ -171,13 +175,11 @@ public final class TokenRegistry {
         return new StoredToken(hash, principal, null, getTable().listRecentRevocations(key)).encodeValue();
     }
 
-    private @Nullable String encodeRevocation(String key, String name, Consumer<String> hashListener) {
+    private @Nullable String encodeRevocation(String key, Consumer<String> hashListener) {
         StoredToken current = getTable().findToken(key);
-        if (current == null) {
-            throw new OrthantException(ErrorCode.NOT_FOUND, "name: no token is named " + TagNames.describe(name));
-        }
-        hashListener.accept(current.sha256());
-        return current.revocationSequence() != null
+        hashListener.accept(current == null ? "" : current.sha256());
+        // An unchanged value still fences a delayed creation.
+        return current == null || current.revocationSequence() != null
                 ? view.getMetadata().get(key)
                 : new StoredToken(
                                 current.sha256(),

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.server.replica.RangeDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +97,23 @@ class CommandFenceTest {
         cluster.runFor(2);
 
         assertThat(cluster.getView("n0").getMetadata().get("key")).contains(cluster.getRunningNodeIds());
+    }
+
+    @Test
+    void manyCallersOfOneCommandAllSucceed() {
+        Duration timeout = Duration.ofSeconds(15);
+        List<Function<ClusterAdmin, CompletableFuture<Void>>> commands = List.of(
+                admin -> admin.drainNode("n3", timeout),
+                admin -> admin.resumeNode("n3", timeout),
+                admin -> admin.updateMetadata("rule", () -> "90d", timeout));
+        for (Function<ClusterAdmin, CompletableFuture<Void>> command : commands) {
+            IntStream.range(0, 30)
+                    .mapToObj(index -> command.apply(cluster.getAdmin("n" + index % 5)))
+                    .toList()
+                    .forEach(cluster::await);
+        }
+
+        assertThat(cluster.getView("n0").getMetadata()).containsEntry("rule", "90d");
     }
 
     @Test

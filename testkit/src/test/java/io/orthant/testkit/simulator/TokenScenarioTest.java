@@ -8,6 +8,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.placement.PlacementMessages;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.security.Role;
@@ -46,6 +47,24 @@ class TokenScenarioTest {
                 .toList();
         target = minority.getFirst();
         simulation.awaitResult(addToken(controller, NAME, TOKEN));
+    }
+
+    @Test
+    void revocationOfAnUnknownNameFencesItsDelayedCreation() {
+        Long fencingToken = callNode(controller, core -> core.getAdmin().issueFencingToken(TIMEOUT));
+        assertThat(awaitErrorCode(controller.findCore().getTokens().revokeToken("late", TIMEOUT)))
+                .isEqualTo(ErrorCode.NOT_FOUND);
+
+        CompletableFuture<Void> creation = target.findCore()
+                .getTokens()
+                .addToken(
+                        "late",
+                        "late-secret",
+                        List.of(Role.EXPORT),
+                        null,
+                        new CommandOptions(TIMEOUT, fencingToken, () -> false));
+
+        assertThat(awaitErrorCode(creation)).isEqualTo(ErrorCode.STALE_FENCING_TOKEN);
     }
 
     @Test
