@@ -9,7 +9,9 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The names have 250 bytes, so the followers' limit of 16 MiB is about 40,000 tags. The leader's is twice that. */
 class TagLimitTest extends AdmissionFixture {
@@ -61,6 +63,32 @@ class TagLimitTest extends AdmissionFixture {
                 .isFalse();
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void concurrentLeadersKeepAFollowerWithinItsLimit() {
+        split(1);
+        addUsers(1, 1);
+        simulation.runFor(Duration.ofSeconds(1));
+        hosts.get("n1").findReplica(1).transferLeadership("n2");
+        simulation.waitUntil(() -> hosts.get("n2").findReplica(1).isLeader(), TIMEOUT);
+        // Above half of its limit, n3 reports its free space to both leaders.
+        assertThat(addTags("base:", 0, 24_000)).isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        CompletableFuture<Outcome> left = startOperation("n1", 0, createUpdate(Kind.ADD, "left:", 0, 12_000));
+        CompletableFuture<Outcome> right =
+                startOperation("n2", 1, createUpdate(Kind.ADD, "right:", 0, 12_000, CHUNK_SIZE));
+        awaitOutcome(left);
+        awaitOutcome(right);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(hosts.get("n3").getReplicas().stream()
+                        .flatMap(replica -> replica.getView().data().listTags("", null, Integer.MAX_VALUE).stream())
+                        .count())
+                .as("tags on n3")
+                .isLessThan(41_000);
+    }
+
     private Outcome stageOperation(long operationId, TagOperation operation) {
         return proposeOnce(new Operation.ChangeTags(new TagStep.Stage(operationId, operation)));
     }
@@ -71,9 +99,13 @@ class TagLimitTest extends AdmissionFixture {
     }
 
     private static Operation createUpdate(Kind kind, String prefix, int firstIndex, int tagCount) {
+        return createUpdate(kind, prefix, firstIndex, tagCount, 1);
+    }
+
+    private static Operation createUpdate(Kind kind, String prefix, int firstIndex, int tagCount, long userId) {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         for (int index = firstIndex; index < firstIndex + tagCount; index++) {
-            batch.append(kind, toName(prefix, index), IdSet.of(1));
+            batch.append(kind, toName(prefix, index), IdSet.of(userId));
         }
         return new Operation.Update(batch.build().getBytes());
     }

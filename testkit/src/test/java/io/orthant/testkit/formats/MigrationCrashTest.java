@@ -40,7 +40,7 @@ class MigrationCrashTest {
     private static boolean migrateWithPowerLoss(int operationNumber) throws IOException {
         Simulation simulation = new Simulation(operationNumber, RecordCodec.createExtensible(ReplicaMessages.TYPES));
         SimulatedMachine machine = simulation.addMachine("n1");
-        extractArchive(machine);
+        extractArchive(machine, "src/test/resources/data-directories/release-0.1.0.zip");
         List<String> oldNames = machine.getDisk().listFiles().stream()
                 .filter(name -> name.startsWith("segment-"))
                 .toList();
@@ -63,9 +63,9 @@ class MigrationCrashTest {
         return hasCrashed;
     }
 
-    private static void extractArchive(SimulatedMachine machine) throws IOException {
+    static void extractArchive(SimulatedMachine machine, String path) throws IOException {
         SimulatedProcess process = startProcess(machine);
-        try (ZipFile archive = new ZipFile("src/test/resources/data-directories/release-0.1.0.zip")) {
+        try (ZipFile archive = new ZipFile(path)) {
             for (ZipEntry entry : Collections.list(archive.entries())) {
                 process.getEnvironment()
                         .disk()
@@ -80,14 +80,14 @@ class MigrationCrashTest {
         return machine.startProcess(64 << 20, new SimpleMeterRegistry());
     }
 
-    private static LocalReplicas startNode(SimulatedMachine machine) {
+    static LocalReplicas startNode(SimulatedMachine machine) {
         SimulatedProcess process = startProcess(machine);
         ReplicaHost host = new ReplicaHost(process.getEnvironment(), process.getTransport(), false);
         host.start();
         return host;
     }
 
-    private static long countUsers(LocalReplicas replicas, String expression) {
+    static long countUsers(LocalReplicas replicas, String expression) {
         Plan plan = Plan.compile(ExpressionParser.parse(expression));
         return replicas.getReplicas().stream()
                 .mapToLong(replica -> Evaluator.getForCurrentThread()

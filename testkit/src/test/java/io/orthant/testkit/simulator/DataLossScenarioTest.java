@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range continues from an older log than other nodes know. All writes after that must take effect. */
 class DataLossScenarioTest {
@@ -111,6 +112,19 @@ class DataLossScenarioTest {
 
         assertThat(listUsers("a")).containsExactly(1, RIGHT_ID, RIGHT_ID + 2, 2 * RIGHT_ID);
         checkAgainstModel();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = Violation.class)
+    void rightHalfOfAMissedSplitRecoversAfterTheLeftHalfMoved() {
+        addUsers("a", 1, RIGHT_ID);
+        stopNode("n3");
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.moveReplica(0, "n1", "n4");
+        addUsers("a", 2);
+        acceptLoss("n1", "n2");
+
+        assertThat(listUsers("a")).containsExactly(1, 2, RIGHT_ID);
     }
 
     @Test

@@ -1,0 +1,87 @@
+package io.orthant.server.replica;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdHash;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Deleted data that no segment file holds must leave the log within an hour too. */
+class ErasureTest extends ReplicaHostFixture {
+    private static final String SECRET = "personal-data-of-one-user";
+
+    /** The log files are then large enough to end by age, not by size. */
+    @Override
+    long getHeapBytes() {
+        return 64 << 20;
+    }
+
+    @BeforeEach
+    void reduceToOneNode() {
+        changeMembers(0, "n1");
+        List.of("n2", "n3", "n4").forEach(this::stopNode);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deletedUnknownIdLeavesTheLogDespiteRestarts() {
+        IdSet ids = IdSet.ofStrings(List.of(StringId.parse(SECRET, IdHash.SHA_256)));
+        applyOperation(new Operation.Update(new UpdateBatch.Builder()
+                .append(Kind.DELETE_USERS, UpdateBatch.NO_TAG, ids)
+                .build()
+                .getBytes()));
+        assertThat(listFilesContainingSecret()).isNotEmpty();
+
+        for (int minute = 0; minute < 60; minute += 10) {
+            restartNode("n1");
+            simulation.runFor(Duration.ofMinutes(10));
+        }
+
+        assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void nameOfADroppedTagLeavesTheLog() {
+        applyOperation(new Operation.ChangeTags(new TagStep.Stage(1, new TagOperation.Drop(TagSet.ofName(SECRET)))));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(1, true, 0)));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(2, false, 1)));
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
+    }
+
+    private void applyOperation(Operation operation) {
+        assertThat(propose(0, new Write(IdInterval.ALL, "producer", ++sequence, operation)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    /** An image holds tag names in Base64, at any of three alignments. */
+    private List<String> listFilesContainingSecret() {
+        List<String> encodings = IntStream.range(0, 3)
+                .mapToObj(offset -> SECRET.substring(offset, offset + 21).getBytes(ISO_8859_1))
+                .map(Base64.getEncoder()::encodeToString)
+                .toList();
+        return listFiles("n1", "").stream()
+                .filter(name -> {
+                    String content = new String(getDisk("n1").getContent(name), ISO_8859_1);
+                    return content.contains(SECRET) || encodings.stream().anyMatch(content::contains);
+                })
+                .toList();
+    }
+}
