@@ -129,7 +129,10 @@ final class TagLockQueue {
                 return false;
             }
             Waiter waiter = entry.getValue();
-            if (waiter.operation.conflictsWith(begin.operation())) {
+            // Writers of the same tags cannot overlap, so the locks fall free after each. An order would only leave
+            // them idle.
+            if (waiter.operation.conflictsWith(begin.operation())
+                    && !waiter.operation.targets().equals(begin.operation().targets())) {
                 long blockingId = findBlockingId(waiter.operation, registry);
                 if (blockingId == 0 || blockingId > waiter.lastEarlierId) {
                     return true;

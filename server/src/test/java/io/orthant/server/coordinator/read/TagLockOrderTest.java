@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
@@ -53,6 +54,19 @@ class TagLockOrderTest {
                 .isEqualTo(1);
         isStopped = true;
         saves.forEach(simulation::awaitResult);
+    }
+
+    @Test
+    void aWaiterThatHasGivenUpDoesNotDelayTheNextWriterOfItsTag() {
+        TagReplacement replacement = simulation.awaitResult(node.tags().beginReplacement(TagSet.ofName("copy"), WRITE));
+        cluster.awaitError(node.tags().saveTag("copy", "source", false, SHORT_WRITE), ErrorCode.OVERLOADED);
+        simulation.awaitResult(replacement.commit());
+        simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(simulation
+                        .awaitResult(node.tags().saveTag("copy", "source", false, SHORT_WRITE))
+                        .count())
+                .isEqualTo(2);
     }
 
     @Test
