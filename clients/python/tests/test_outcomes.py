@@ -126,6 +126,13 @@ def test_gives_a_save_the_whole_write_timeout(connect: Callable[..., Client]) ->
     assert client.save_tag("a", "b") > 500_000
 
 
+def test_sends_no_timeout_above_the_limit_of_the_nodes(connect: Callable[..., Client]) -> None:
+    client = connect(
+        lambda number, path, body: iter([encode_response(200, {"count": body["timeout_ms"]})]), write_timeout=172_800
+    )
+    assert client.save_tag("a", "b") == 86_400_000
+
+
 def test_single_stream_refuses_a_dropped_tag(connect: Callable[..., Client], tmp_path: Path) -> None:
     def respond(number: int, path: str, body: Any) -> Iterator[bytes]:
         if path.endswith("plan"):

@@ -44,6 +44,8 @@ _IDS_PER_REQUEST = 50_000
 _TAGS_PER_PAGE = 10_000
 # An attempt of an update or deletion ends after this time, and the next one goes through another node.
 _WRITE_ATTEMPT_SECONDS = 5.0
+# Nodes refuse a higher timeout_ms.
+_MAX_REQUEST_SECONDS = 86_400.0
 # Parsing is the bottleneck, so a few ranges in flight suffice.
 _EXPORT_WINDOW_PARTS = 4
 _MAX_EXPORT_ATTEMPTS = 5
@@ -415,7 +417,7 @@ class Client:
 
             def encode_attempt(remaining_seconds: float) -> bytes:
                 rounded = (max(0.0, remaining_seconds) // _WRITE_ATTEMPT_SECONDS + 1) * _WRITE_ATTEMPT_SECONDS
-                return _encode_body(min(self._write_timeout, rounded), **fields)
+                return _encode_body(min(self._write_timeout, rounded, _MAX_REQUEST_SECONDS), **fields)
 
             fields.update(asdict(producer))
             # A save or drop that times out starts over, so an attempt gets all the time that remains.

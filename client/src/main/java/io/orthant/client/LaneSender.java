@@ -3,7 +3,6 @@ package io.orthant.client;
 import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.Update;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -79,14 +78,14 @@ final class LaneSender implements Producer.Sender {
         reservation.leasesByLane.put(laneIndex, lease);
     }
 
-    /** If several producers have failed, each thread replaces the one that it created. */
+    /** Only the thread that created a failed producer replaces it; another would take the IDs from the replacement. */
     @SuppressWarnings("deprecation") // Java 17 lacks threadId().
     private static Reservation takeReservation(int laneCount) {
         long threadId = Thread.currentThread().getId();
         synchronized (RESERVATIONS) {
             Reservation inherited = RESERVATIONS.stream()
-                    .filter(candidate -> candidate.laneCount == laneCount)
-                    .min(Comparator.comparing(candidate -> candidate.threadId != threadId))
+                    .filter(candidate -> candidate.laneCount == laneCount && candidate.threadId == threadId)
+                    .findFirst()
                     .orElse(new Reservation(laneCount, threadId, new HashMap<>()));
             RESERVATIONS.remove(inherited);
             return new Reservation(laneCount, threadId, inherited.leasesByLane);

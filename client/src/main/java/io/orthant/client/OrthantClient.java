@@ -55,6 +55,9 @@ public final class OrthantClient implements AutoCloseable {
     /** An attempt of an update or deletion ends after this time, and the next one goes through another node. */
     private static final Duration MAX_WRITE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Nodes refuse a higher timeout_ms. */
+    private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofDays(1);
+
     /** Shared, because a range remembers a limited number of producers and a process may create many clients. */
     private static final ProducerIdPool PRODUCER_IDS = new ProducerIdPool();
 
@@ -515,7 +518,7 @@ public final class OrthantClient implements AutoCloseable {
     /** Returns the next multiple of the attempt timeout, or the write timeout if that is shorter. */
     private Duration roundUpTimeout(Duration timeout) {
         Duration rounded = MAX_WRITE_ATTEMPT_TIMEOUT.multipliedBy(timeout.dividedBy(MAX_WRITE_ATTEMPT_TIMEOUT) + 1);
-        return Collections.min(List.of(options.writeTimeout, rounded));
+        return Collections.min(List.of(options.writeTimeout, rounded, MAX_REQUEST_TIMEOUT));
     }
 
     private <T> CompletableFuture<T> scan(

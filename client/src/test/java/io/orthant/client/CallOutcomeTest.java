@@ -109,7 +109,10 @@ class CallOutcomeTest extends StubNodeFixture {
         node.handler = UPDATED;
         client.update(UPDATES);
 
-        try (Producer replacement = client.createProducer(3, 10)) {
+        try (Producer unrelated = CompletableFuture.supplyAsync(() -> client.createProducer(3, 10))
+                        .join();
+                Producer replacement = client.createProducer(3, 10)) {
+            unrelated.flush();
             replacement.send(Update.add("a", 2 << 16, 0, 1 << 16));
         }
 
@@ -248,6 +251,16 @@ class CallOutcomeTest extends StubNodeFixture {
 
         JsonNode request = Json.MAPPER.readTree(node.bodies.get(0));
         assertThat(request.get("timeout_ms").asLong()).isGreaterThan(500_000);
+    }
+
+    @Test
+    void sendsNoTimeoutAboveTheLimitOfTheNodes() throws IOException {
+        StubNode node = startNode(respond(200, "{\"count\": 1}"));
+
+        connect(OrthantClient.builder().writeTimeout(Duration.ofDays(2)), node).saveTag("a", "b");
+
+        assertThat(Json.MAPPER.readTree(node.bodies.get(0)).get("timeout_ms").asLong())
+                .isEqualTo(86_400_000);
     }
 
     @Test
