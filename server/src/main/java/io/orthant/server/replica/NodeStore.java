@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.raft.HardState;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.LogRecords.NodeImage;
@@ -82,6 +83,22 @@ final class NodeStore implements WriteAheadLog.Owner {
 
     boolean isPinningLog(long fileNumber) {
         return fileNumber <= log.getFileNumber() - MAX_LOG_FILE_COUNT;
+    }
+
+    /** Must precede anything that the node's previous disk would lack, if this one started empty. */
+    void publishPosition() {
+        if (rollbackDetector.publishPosition()) {
+            writeNodeImage(() -> {});
+        }
+    }
+
+    /** Must precede the record with {@code state}. Only a replica that is known to be lost, and has not voted, has promised nothing. */
+    void publishPositionIfPromised(HardState state) {
+        if (state.votedFor() != 0
+                || state.stateLoss() != StateLoss.CERTAIN
+                || state.recoveredIndex() != HardState.RECOVERING) {
+            publishPosition();
+        }
     }
 
     void appendRecord(Record logRecord, Runnable onDurable) {

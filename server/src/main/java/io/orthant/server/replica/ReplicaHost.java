@@ -157,7 +157,11 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
         registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
         registerHandler(ReplicaDeleted.class, (_, deleted) -> handleDeletedReplica(deleted));
-        registerHandler(RecoveryRequest.class, surveyor::handleRequest);
+        registerHandler(RecoveryRequest.class, (nodeId, request) -> {
+            // The sender may continue a range because this node reports no newer replica.
+            getStore().publishPosition();
+            surveyor.handleRequest(nodeId, request);
+        });
         registerHandler(RecoveryReply.class, surveyor::handleReply);
         registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
         transport.register(RebootWaitReport.class, rebootWaitNotices::recordReport);
@@ -523,6 +527,10 @@ public final class ReplicaHost implements ReplicaRegistry {
         long rangeId = envelope.rangeId();
         Replica replica = replicas.get(rangeId);
         if (replica != null && replica.getRaft().getReplicaId() == envelope.recipientId()) {
+            if (envelope.message() instanceof RaftMessage.Append) {
+                // The leader relies on the response, also on one that needs no write.
+                getStore().publishPosition();
+            }
             lostRangeReporter.observeMessage(replica, senderNodeId, envelope.message());
             replica.handleEnvelope(senderNodeId, envelope);
             if (replica.getRaft().hasAbandonedHistory()) {

@@ -86,6 +86,7 @@ final class ReplicaPersistence {
     void writeChanges() {
         LogWrite write = image == null ? null : raft.beginWrite();
         if (write != null) {
+            store.publishPositionIfPromised(write.hardState());
             store.appendRecord(new ReplicaWrite(rangeId, write), this::finishWrite);
         }
     }
@@ -98,16 +99,17 @@ final class ReplicaPersistence {
         newFiles.forEach(compactionPolicy::recordFile);
         image = newImage;
         imageFileNumber = store.getLogFileNumber();
-        store.appendImage(
-                new ReplicaImage(raft.getReplicaId(), newImage, raft.beginFullWrite(newImage.index())), () -> {
-                    store.getSegmentFiles().releaseFiles(oldFiles, false);
-                    finishWrite();
-                    if (!isDurable) {
-                        isDurable = true;
-                        deferredTasks.forEach(Runnable::run);
-                        deferredTasks.clear();
-                    }
-                });
+        LogWrite write = raft.beginFullWrite(newImage.index());
+        store.publishPositionIfPromised(write.hardState());
+        store.appendImage(new ReplicaImage(raft.getReplicaId(), newImage, write), () -> {
+            store.getSegmentFiles().releaseFiles(oldFiles, false);
+            finishWrite();
+            if (!isDurable) {
+                isDurable = true;
+                deferredTasks.forEach(Runnable::run);
+                deferredTasks.clear();
+            }
+        });
     }
 
     /** @param isDamaged keeps the files under another name, in case no other replica is intact either */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The evidence of a rolled-back disk (I6). The machine's memory holds this node's durable log position, and peers remember the
  * highest one that it has told them. Each boot continues at a position far ahead, so a remembered position that falls into the skipped gap, or
  * lies ahead of the log, belongs to a history that this disk has lost.
+ *
+ * <p>A disk that started empty is <em>provisional</em> until the node may have promised something from it. It shows no position, so
+ * that it does not mark the node's previous disk as old (journal/bug-empty-start-beside-running-node.md).
  */
 final class RollbackDetector {
     /** A peer that was unreachable for more boots than this cannot supply evidence. */
@@ -20,6 +23,12 @@ final class RollbackDetector {
 
     /** More batches than any lost history has, so that the evidence of further peers falls into one gap. */
     private static final long SKIPPED_POSITION_COUNT = 1L << 32;
+
+    /** Stored instead of the offset of a provisional disk. Every boot raises a real offset, so none is 0. */
+    private static final long PROVISIONAL_OFFSET = 0;
+
+    /** Below every gap and every real position. A peer would answer each frame with position 0. */
+    private static final long PROVISIONAL_POSITION = 1;
 
     enum Evidence {
         /** The lost history ended before some boot of this node. */
@@ -40,6 +49,7 @@ final class RollbackDetector {
     private final List<PositionGap> gaps;
     private final Map<String, Long> peerPositions;
     private Map<String, Long> changedPeerPositions = new TreeMap<>();
+    private boolean isProvisional;
     private long offset;
     private long durableSequence;
     private int volatileEvidenceCount;
@@ -53,7 +63,8 @@ final class RollbackDetector {
         durableSequence = sequence;
         long recoveredPosition = (image == null ? 0 : image.positionOffset()) + sequence;
         long storedPosition = machineMemory.loadValue();
-        if (image == null || storedPosition <= Math.max(0, image.positionOffset())) {
+        isProvisional = image == null || image.positionOffset() == PROVISIONAL_OFFSET;
+        if (image == null || isProvisional || storedPosition <= Math.max(0, image.positionOffset())) {
             memoryProof = MemoryProof.NONE;
         } else {
             memoryProof = storedPosition > recoveredPosition ? MemoryProof.ROLLED_BACK : MemoryProof.CURRENT;
@@ -61,7 +72,7 @@ final class RollbackDetector {
         long bootPosition = Math.max(
                 Math.max(recoveredPosition, storedPosition) + 1, TimeUnit.MILLISECONDS.toMicros(wallClockMillis));
         offset = bootPosition - sequence;
-        if (image != null) {
+        if (!isProvisional) {
             addGap(recoveredPosition, bootPosition + 1);
         }
     }
@@ -71,7 +82,17 @@ final class RollbackDetector {
     }
 
     long getOffset() {
-        return offset;
+        return isProvisional ? PROVISIONAL_OFFSET : offset;
+    }
+
+    /** Makes this disk the node's latest one. Returns whether it was provisional; the caller then logs the new offset. */
+    boolean publishPosition() {
+        if (!isProvisional) {
+            return false;
+        }
+        isProvisional = false;
+        machineMemory.storeValue(getPosition());
+        return true;
     }
 
     List<PositionGap> getGaps() {
@@ -93,7 +114,10 @@ final class RollbackDetector {
 
     /** Returns 0 until the response to evidence is durable, since a new position makes the peer forget its evidence. */
     long getReportablePosition() {
-        return volatileEvidenceCount > 0 ? 0 : getPosition();
+        if (volatileEvidenceCount > 0) {
+            return 0;
+        }
+        return isProvisional ? PROVISIONAL_POSITION : getPosition();
     }
 
     void markEvidenceDurable() {
@@ -103,7 +127,9 @@ final class RollbackDetector {
     /** Must precede anything that relies on the batch {@code sequence}. */
     void setDurableSequence(long sequence) {
         durableSequence = sequence;
-        machineMemory.storeValue(getPosition());
+        if (!isProvisional) {
+            machineMemory.storeValue(getPosition());
+        }
     }
 
     long getPeerPosition(String nodeId) {
