@@ -16,6 +16,7 @@ import io.orthant.server.http.HttpOptions;
 import io.orthant.server.http.HttpServer;
 import io.orthant.server.http.NodeServices;
 import io.orthant.server.ingest.Importer;
+import io.orthant.server.placement.DuplicateMarker;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.runtime.DirectoryDisk;
 import io.orthant.server.runtime.Environment;
@@ -145,6 +146,7 @@ public final class Node implements AutoCloseable {
         NodeSecurity security = NodeSecurity.load(options.security());
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
+        DuplicateMarker.requireNoMarker(disk, options.dataDirectory(), options.nodeId());
         CompletableFuture<?> warmUp = addResource(
                         WarmUp.start(options.dataDirectory(), security.isEnabled(), warmUpTimeout))
                 .getResult();

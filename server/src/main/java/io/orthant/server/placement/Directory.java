@@ -34,6 +34,9 @@ final class Directory {
     private Metadata metadata = new Metadata(0, Map.of());
     private long sequence;
 
+    /** The highest version with which the cluster has listed this process's address for its node, or 0. */
+    private long acceptedAddressVersion;
+
     /** Rises with the changes that a restart cannot do without: members and metadata. */
     private long membershipVersion;
 
@@ -79,6 +82,16 @@ final class Directory {
     MemberRecord findMember(String nodeId) {
         MemberEntry entry = members.get(nodeId);
         return entry == null ? null : entry.record;
+    }
+
+    /** Returns 0 for an unknown node. */
+    long getMemberVersion(String nodeId) {
+        MemberRecord member = findMember(nodeId);
+        return member == null ? 0 : member.version();
+    }
+
+    long getAcceptedAddressVersion() {
+        return acceptedAddressVersion;
     }
 
     @Nullable
@@ -132,7 +145,8 @@ final class Directory {
             return known;
         }
         MemberRecord renewed = new MemberRecord(self, ((known.version() >> Integer.SIZE) + 1) << Integer.SIZE);
-        mergeMembers(List.of(renewed));
+        // A copy that is cut off renews its record too, so the record counts as accepted only once a peer returns it.
+        storeMembers(List.of(renewed));
         return renewed;
     }
 
@@ -178,6 +192,16 @@ final class Directory {
     }
 
     void mergeMembers(List<MemberRecord> records) {
+        for (MemberRecord record : records) {
+            if (record.node().nodeId().equals(self.nodeId())
+                    && record.node().address().equals(self.address())) {
+                acceptedAddressVersion = Math.max(acceptedAddressVersion, record.version());
+            }
+        }
+        storeMembers(records);
+    }
+
+    private void storeMembers(List<MemberRecord> records) {
         long previousSequence = sequence;
         for (MemberRecord record : records) {
             NodeInfo node = record.node();

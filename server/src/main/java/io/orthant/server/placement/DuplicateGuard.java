@@ -1,6 +1,7 @@
 package io.orthant.server.placement;
 
 import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
+import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.util.List;
@@ -35,12 +36,12 @@ final class DuplicateGuard {
     void start(boolean hasJoined, List<String> storedAddresses) {
         transport.register(DuplicateNodeNotice.class, (_, notice) -> {
             if ((notice.bootId() == directory.getBootId() || notice.bootId() == ANY_BOOT_ID)
-                    && !notice.conflictingAddress().equals(directory.getSelf().address())) {
+                    && !notice.conflictingAddress().equals(directory.getSelf().address())
+                    && !isOutdated(notice)) {
                 stopAsDuplicate(notice.conflictingAddress());
             }
         });
-        transport.setDuplicateListener((duplicateAddress, runningAddress) ->
-                transport.sendToAddress(duplicateAddress, new DuplicateNodeNotice(ANY_BOOT_ID, runningAddress)));
+        transport.setDuplicateListener(this::sendNotice);
         if (hasJoined) {
             probeOwnAddresses(storedAddresses);
         } else {
@@ -58,12 +59,29 @@ final class DuplicateGuard {
     }
 
     void stopAsDuplicate(String conflictingAddress) {
+        DuplicateMarker.writeMarker(environment.disk(), environment.nodeId());
         environment
                 .fatalErrorHandler()
                 .accept(new IllegalStateException("node ID " + environment.nodeId()
                         + " is in use by the running node at " + conflictingAddress
                         + "; run only one of the two, and keep both data directories until every range is in sync."
                         + " A new node needs its own --node-id"));
+    }
+
+    /** Peers may disagree on which process is the node. The newest member record decides, so that only one of the two exits. */
+    private boolean isOutdated(DuplicateNodeNotice notice) {
+        return notice.memberVersion() != null && notice.memberVersion() < directory.getAcceptedAddressVersion();
+    }
+
+    private void sendNotice(String nodeId, String duplicateAddress, String runningAddress) {
+        MemberRecord member = directory.findMember(nodeId);
+        // Until a record lists the move away from duplicateAddress, other peers may be stopping the process at
+        // runningAddress.
+        if (member == null || !member.node().address().equals(duplicateAddress)) {
+            transport.sendToAddress(
+                    duplicateAddress,
+                    new DuplicateNodeNotice(ANY_BOOT_ID, runningAddress, directory.getMemberVersion(nodeId)));
+        }
     }
 
     /** A clone of a machine may advertise the address of its original, so the current address is probed too. */

@@ -96,7 +96,9 @@ final class NodeTracker {
                     node.nodeId(),
                     conflicting.node().address());
             transport.sendToAddress(
-                    conflicting.node().address(), new DuplicateNodeNotice(conflicting.bootId(), node.address()));
+                    conflicting.node().address(),
+                    new DuplicateNodeNotice(
+                            conflicting.bootId(), node.address(), directory.getMemberVersion(node.nodeId())));
             transport.setAddress(node.nodeId(), node.address());
         }
         boolean isBack = known != null && !known.state().isRunning();

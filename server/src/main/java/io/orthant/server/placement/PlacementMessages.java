@@ -54,8 +54,15 @@ public final class PlacementMessages {
     /** Offers a seed to a node that may have lost its disk. A null {@code nodeId} addresses whichever node receives it. */
     public record Invitation(@Nullable String nodeId, String seedAddress) implements JoinMessage {}
 
-    /** Tells the process with {@code bootId} that an older one at {@code conflictingAddress} has its node ID. */
-    public record DuplicateNodeNotice(long bootId, String conflictingAddress) {}
+    /**
+     * Tells the process with {@code bootId} that an older one at {@code conflictingAddress} has its node ID.
+     *
+     * @param memberVersion of the sender's {@link MemberRecord} for that node ID
+     */
+    public record DuplicateNodeNotice(
+            long bootId,
+            String conflictingAddress,
+            @OptionalField(1) @Nullable Long memberVersion) {}
 
     /** A position in the changes of one process's directory; {@code bootId} 0 is no position. */
     public record Cursor(long bootId, long sequence) {

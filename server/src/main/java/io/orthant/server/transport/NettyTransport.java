@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,7 +82,7 @@ public final class NettyTransport implements Transport {
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
     private final String probeId;
-    private BiConsumer<String, String> duplicateListener = (_, _) -> {};
+    private DuplicateListener duplicateListener = (_, _, _) -> {};
     private boolean isSuspended;
     private @Nullable Record greeting;
     private long clusterId;
@@ -183,7 +182,7 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public void setDuplicateListener(BiConsumer<String, String> listener) {
+    public void setDuplicateListener(DuplicateListener listener) {
         duplicateListener = listener;
     }
 
@@ -274,7 +273,7 @@ public final class NettyTransport implements Transport {
                 setAddress(sender.nodeId(), sender.address());
             } else {
                 LOG.warn("Refusing a second node {} at {}", sender.nodeId(), sender.address());
-                duplicateListener.accept(sender.address(), runningAddress);
+                duplicateListener.onDuplicate(sender.nodeId(), sender.address(), runningAddress);
                 loop.schedule(DUPLICATE_PROBE_INTERVAL_NANOS, () -> peer.isProbing = false);
             }
         });

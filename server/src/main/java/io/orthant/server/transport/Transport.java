@@ -1,6 +1,5 @@
 package io.orthant.server.transport;
 
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +51,12 @@ public interface Transport {
     /** While suspended, this process sends and answers only probes. */
     void setSuspended(boolean isSuspended);
 
-    /** The listener receives the address of a process whose messages are dropped, and that of the running node whose ID it has. */
-    void setDuplicateListener(BiConsumer<String, String> listener);
+    interface DuplicateListener {
+        /** The messages from {@code duplicateAddress} are dropped, because {@code nodeId} answers at {@code runningAddress}. */
+        void onDuplicate(String nodeId, String duplicateAddress, String runningAddress);
+    }
+
+    void setDuplicateListener(DuplicateListener listener);
 
     /**
      * Sets the cluster ID, which is 0 before the node has joined. Nodes with different nonzero IDs exchange nothing, and

@@ -1,6 +1,7 @@
 package io.orthant.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.runtime.SharedMemoryFile;
@@ -67,6 +68,17 @@ class NodeIdentityTest {
 
         assertThat(copy.exitStatus).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(70);
         assertThat(restarted.exitStatus).isNotDone();
+
+        // A service manager restarts the copy while the original is stopped.
+        copy.node.close();
+        restarted.node.close();
+        Path marker = directory.resolve("copy").resolve("duplicate-node");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> startNode("n1", "copy", copyAddress, copyAddress, List.of()))
+                .withMessageContaining(marker.toString());
+        Files.delete(marker);
+        assertThat(startNode("n1", "copy", copyAddress, copyAddress, List.of()).exitStatus)
+                .isNotDone();
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +83,7 @@ public final class SimulatedTransport implements Transport {
     public void setSuspended(boolean isSuspended) {}
 
     @Override
-    public void setDuplicateListener(BiConsumer<String, String> listener) {}
+    public void setDuplicateListener(DuplicateListener listener) {}
 
     @Override
     public void setClusterId(long clusterId) {
