@@ -1,6 +1,9 @@
 package io.orthant.cli.importing;
 
 import io.orthant.server.ingest.TableImportReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +14,10 @@ final class JobOutput {
     private static final Pattern METADATA_PATH = Pattern.compile(
             "(?s)(.*/)?(_SUCCESS|_(common_)?metadata|_(started|committed)_[^/]+|_spark_metadata/.*|[^/]*_\\$folder\\$)");
 
-    /** The names that Spark, Hive, Trino, Redshift, Snowflake and BigQuery give to parts. */
+    /** The names that Spark, Hive, Trino, Redshift, Snowflake and BigQuery give to parts. Unlike a timestamp, a counter starts with zeros. */
     private static final Pattern PART_NAME = Pattern.compile(
-            "(?s)part-.*|[0-9]{6,}_[0-9].*|.*[0-9]{4}_part_[0-9].*|data_[0-9]+_[0-9].*|.*[0-9]{12}(\\..*)?");
+            "(?s)part-.*|0[0-9]{5,}_[0-9].*|[0-9]{8}_[0-9]{6}_[0-9]{5}_.*|.*[0-9]{4}_part_[0-9].*|data_[0-9]+_[0-9].*"
+                    + "|(.*[^0-9])?0{6}[0-9]{6}(\\..*)?");
 
     private static final Pattern TABLE_LOG_PATH =
             Pattern.compile("(?s)(.*/)?(_delta_log/.*|\\.hoodie/.*|metadata/[^/]*\\.metadata\\.json)");
@@ -41,6 +45,19 @@ final class JobOutput {
             throw new IllegalArgumentException(location
                     + " belongs to a Delta, Hudi or Iceberg table, whose files also hold deleted and superseded rows;"
                     + " export the table to plain Parquet or CSV files");
+        }
+    }
+
+    /** A shell pattern passes the files of a table without its log. */
+    static void checkNotInTable(Path file) {
+        for (Path directory = file.toAbsolutePath().normalize().getParent();
+                directory != null;
+                directory = directory.getParent()) {
+            for (String logName : List.of("_delta_log", ".hoodie")) {
+                if (Files.isDirectory(directory.resolve(logName))) {
+                    checkCommitted(logName + "/", file.toString());
+                }
+            }
         }
     }
 

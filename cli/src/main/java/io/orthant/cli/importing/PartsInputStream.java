@@ -58,6 +58,12 @@ final class PartsInputStream extends GeneratedInputStream {
         location = source.location();
         BufferedInputStream content = source.openContent(settings.columns(), progress);
         part = content;
+        content.mark(1);
+        if (content.read() < 0 && settings.replaces() && !settings.allowsEmpty()) {
+            throw new InvalidImportException(
+                    "it is empty, as a failed export leaves it; to replace without its users, omit it or pass --allow-empty");
+        }
+        content.reset();
         ImportFormat format = settings.chooseParameters(source, content).format();
         if (format != ImportFormat.CSV && format != ImportFormat.IDS) {
             throw new InvalidImportException("it has the format " + format.getWireName()

@@ -74,6 +74,7 @@ final class SourceList implements Closeable {
         } else if (isZip(path)) {
             addArchive(path);
         } else {
+            JobOutput.checkNotInTable(path);
             addFile(
                     path.toAbsolutePath().normalize().toString(),
                     new Source(

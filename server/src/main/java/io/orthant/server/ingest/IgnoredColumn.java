@@ -54,6 +54,22 @@ enum IgnoredColumn {
     private static final List<String> RETENTION_WORDS =
             List.of("keep", "retain", "access", "rectification", "portability");
 
+    private static final List<String> REQUEST_STATES = List.of(
+            "requested",
+            "pending",
+            "open",
+            "approved",
+            "confirmed",
+            "verified",
+            "done",
+            "completed",
+            "erased",
+            "purged");
+
+    /** The dates that databases write in place of a missing one. */
+    private static final Pattern DEFAULT_DATE =
+            Pattern.compile("(?<![0-9])(0001|1753|1899|1900|1969|1970|9999)(?=[-/.][0-9]{1,2}[-/.]| |$)");
+
     private static final List<String> ADDITION_CODES = List.of(
             "add", "added", "insert", "create", "update", "upsert", "restore", "none", "skip", "a", "c", "i", "u", "+",
             "+i", "+u", "+1", "1");
@@ -101,7 +117,19 @@ enum IgnoredColumn {
 
     /** Returns whether each row that the column does not mark as a removal is marked as none, even by an empty value. */
     boolean isFlag() {
-        return this == REMOVAL_FLAG || this == CURRENT_FLAG;
+        return this == REMOVAL_FLAG || this == REMOVAL_STATUS || this == CURRENT_FLAG;
+    }
+
+    /** Stricter than {@link #indicatesRemoval}: a value of unknown meaning may refuse an import, but must not erase a user. */
+    boolean confirmsDeletion(char[] buffer, int start, int end) {
+        if (this != REMOVAL_FLAG && this != REMOVAL_STATUS) {
+            return indicatesRemoval(buffer, start, end);
+        }
+        String value = new String(buffer, start, end - start);
+        return REMOVAL_STATUS.indicatesRemoval(buffer, start, end)
+                || matchesAny(REQUEST_STATES, buffer, start, end)
+                || (value.chars().anyMatch(character -> character >= '1' && character <= '9')
+                        && !DEFAULT_DATE.matcher(value).find());
     }
 
     /** Returns whether a nonempty field without padding says that its user is not to be deleted. */

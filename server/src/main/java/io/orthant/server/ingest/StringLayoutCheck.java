@@ -17,6 +17,13 @@ final class StringLayoutCheck {
             + "|(\\w+[_ ]|(" + ENTITY_NAMES + "|hashed)-?)?e-?mails?([_ -]?(address|hash|sha256|md5))?"
             + "|(" + ENTITY_NAMES + ")([_ .-]?(id|uu?id|key|name|number|hash))?s?))[\\h\"]*");
 
+    /** The time that {@link #COLUMN_NAME} takes grows with the fourth power of the length. */
+    private static final int MAX_COLUMN_NAME_LENGTH = 64;
+
+    /** The start of a JSON object, or the column's name in quotes, a frame, markup or an assignment. */
+    private static final Pattern PRINTED_TABLE =
+            Pattern.compile("^\\[?\\{\\h?\"|['|│>]\\h{0,80}user_id\\h{0,80}['|│<]|^\\h{0,80}user_id\\h?=");
+
     private static final Pattern CSV_SYNTAX = Pattern.compile("[,;]|^\\h*\".*\"\\h*$");
     private static final Pattern SEPARATOR = Pattern.compile("[,;|]");
 
@@ -51,6 +58,11 @@ final class StringLayoutCheck {
         }
     }
 
+    private static boolean isColumnName(String text) {
+        return text.length() <= MAX_COLUMN_NAME_LENGTH
+                && COLUMN_NAME.matcher(text).matches();
+    }
+
     /** Checks the first lines of a list without a header. */
     static void checkPlainList(List<String> lines) throws InvalidImportException {
         List<String> values = lines.stream().filter(line -> !line.isBlank()).toList();
@@ -58,16 +70,24 @@ final class StringLayoutCheck {
             return;
         }
         String first = values.getFirst();
-        if (COLUMN_NAME.matcher(first).matches()) {
+        if (isColumnName(first)) {
             throw new InvalidImportException(
                     lines.indexOf(first) + 1,
                     TagNames.describe(first) + " could be a header or an ID; start the input with the header user_id");
+        }
+        if (values.stream()
+                .limit(3)
+                .anyMatch(value -> PRINTED_TABLE.matcher(value).find())) {
+            throw new InvalidImportException(
+                    lines.indexOf(first) + 1,
+                    TagNames.describe(first)
+                            + " looks like JSON or the output of another program; write one plain ID per line, or CSV with a header that names user_id");
         }
         // An ID such as user|17 has a digit or repeats its prefix.
         boolean couldBeTableHeader = first.chars().noneMatch(Character::isDigit)
                 && SEPARATOR
                         .splitAsStream(first)
-                        .anyMatch(name -> COLUMN_NAME.matcher(name).matches()
+                        .anyMatch(name -> isColumnName(name)
                                 && values.stream().skip(1).noneMatch(value -> value.startsWith(name)));
         if (couldBeTableHeader || values.stream().allMatch(CSV_SYNTAX.asPredicate())) {
             throw new InvalidImportException(

@@ -233,7 +233,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else if (layout.opColumn() == TableLayout.ABSENT
                 && rowError == null
                 && (layout.tagPrefixes().isEmpty() || columnKinds.get(column) != IgnoredColumn.OTHER)
-                && columnKinds.get(column).indicatesRemoval(buffer, start, end)) {
+                && (usage == TableUsage.USER_DELETION
+                        ? columnKinds.get(column).confirmsDeletion(buffer, start, end)
+                        : columnKinds.get(column).indicatesRemoval(buffer, start, end))) {
             removalColumns.set(column);
             if (!usage.isImport()) {
                 return;

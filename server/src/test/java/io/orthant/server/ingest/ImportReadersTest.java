@@ -232,6 +232,13 @@ class ImportReadersTest {
                 "user_id,do_not_delete\n1,true\n",
                 "user_id,deletion_approved\n1,no\n",
                 "user_id,action\n1,insert\n",
+                "user_id,delete_requested\n1,\n",
+                "user_id,erased\n1,NULL\n",
+                "user_id,deleted_at\n1,2027-01-08 10:00:00\n2,0000-00-00 00:00:00\n",
+                "user_id,deleted_at\n1,2027-01-08 10:00:00\n2,1970-01-01 00:00:00\n",
+                "user_id,is_deleted\n1,WAHR\n2,FALSCH\n",
+                "user_id,is_deleted\n1,1.00\n2,0.00\n",
+                "user_id,deletion_status\n1,approved\n2,rejected\n",
                 "ann,1\nname,user_id\nbob,2\n"
             })
     void refusesUserIdsFromAnAmbiguousTable(String text) {
@@ -241,7 +248,13 @@ class ImportReadersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"is_deleted\n7,true", "deletion_status\n7,pending", "last_action\n7,click"})
+    @ValueSource(
+            strings = {
+                "is_deleted\n7,true",
+                "deletion_status\n7,pending",
+                "last_action\n7,click",
+                "deleted_at\n7,08.01.2027"
+            })
     void deletesAUserWhoseRowDoesNotSayOtherwise(String text) throws IOException {
         List<Long> userIds = new ArrayList<>();
         TableImportReader.readUserIds(

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
@@ -40,6 +41,15 @@ class StringImportTest {
                 TableUsage.CSV_IMPORT);
         assertThat(tags)
                 .isEqualTo(Map.of("a", Set.of("007", "7", "Ann", "bob"), "b", Set.of("Doe, \"J\"", "NULL", "12e45")));
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void refusesAVeryLongFirstLineAtOnce() {
+        for (String line : List.of("x".repeat(2000), "ab ".repeat(9000) + "x")) {
+            assertThatThrownBy(() -> readTable(line + "\nann\n", "a", TableUsage.ID_IMPORT))
+                    .isInstanceOf(InvalidImportException.class);
+        }
     }
 
     @Test
@@ -77,6 +87,9 @@ class StringImportTest {
         "user_id","note"/"String","Nullable(String)"/"ann","" > line 2
         user_id/---------/ann > underline
         user_id/ann/(1 row) > row count
+        {"id":"ann"}/{"id":"bob"} > the output of another program
+        'user_id'/'ann' > the output of another program
+        user_id=ann/user_id=bob > the output of another program
         customerId/ann > could be a header or an ID
         name/ann > could be a header or an ID
         Member-ID/ann > could be a header or an ID

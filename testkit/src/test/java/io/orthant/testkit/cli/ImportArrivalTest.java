@@ -265,6 +265,31 @@ class ImportArrivalTest {
                 .containsExactly("list=\"ann\"", "list=bob", "list=eve", "list=lee, ann");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"us.txt", "us_202701091400.txt", "20270109_1400.txt"})
+    void emptyFileAmongTheInputsOfAReplaceIsRefused(String name) throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        client.update(List.of(Update.add("regions:all", 1, 2)));
+        Path[] paths = {writeFile("eu.txt", "1\n".getBytes(UTF_8)), writeFile(name, new byte[0])};
+        ImportSettings settings = new ImportSettings(null, "regions:all", "", TableColumns.DEFAULT, true, false, 8);
+
+        assertThatThrownBy(() -> importPaths(client, settings, paths))
+                .hasMessageContaining(name)
+                .hasMessageContaining("--allow-empty");
+
+        assertThat(client.count("regions:all")).isEqualTo(2);
+    }
+
+    @Test
+    void fileOfAHudiTableIsRefused() throws IOException {
+        writeFile("hudi/.hoodie/hoodie.properties", new byte[0]);
+        Path file = writeFile("hudi/day=1/rows.csv", "user_id,tag\n1,hudi\n".getBytes(UTF_8));
+        ImportSettings settings = new ImportSettings(null, null, "", TableColumns.DEFAULT, false, false, 8);
+
+        assertThatThrownBy(() -> importPaths(CLIENTS.get(IdType.INTEGER), settings, file))
+                .hasMessageContaining("Hudi");
+    }
+
     @Test
     void emptyListWithTheNameOfAPartEmptiesItsTag() throws Exception {
         OrthantClient client = CLIENTS.get(IdType.INTEGER);
