@@ -1,0 +1,12 @@
+# A replace of several files accepted an empty one
+
+Found by an independent tester (a model), area `import-fixes`, in the fixes of imports. Both cases were regressions, and removed users from tags with exit status 0.
+
+| Case | Cause | Fix |
+|---|---|---|
+| An empty `us_202701091400.csv` was skipped | The pattern for the parts of BigQuery and Hive took any 12 digits, or 6 before an underscore, so also timestamps | A part's counter must start with zeros |
+| `a.txt b.txt --tag T --replace` with an empty file or a failed pipe | The arguments became one input, and only their sum had to be nonempty | Each must be nonempty without `--allow-empty` |
+
+A BigQuery job with over a million parts now has its empty ones refused instead of skipped.
+
+**Test.** `ImportArrivalTest.emptyFileAmongTheInputsOfAReplaceIsRefused`.
