@@ -95,6 +95,12 @@ public final class SimulatedMachine implements MachineMemory {
         disk.loseUnsyncedWrites();
     }
 
+    /** Loses the unsynced writes but keeps the memory, so that a test sees what was fsynced without the wait after a reboot. */
+    public void killProcessAndLoseUnsyncedWrites() {
+        killProcess();
+        disk.loseUnsyncedWrites();
+    }
+
     public void shiftWallClock(long deltaMillis) {
         wallClockOffsetMillis += deltaMillis;
     }

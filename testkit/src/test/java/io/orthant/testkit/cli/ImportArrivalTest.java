@@ -1,9 +1,11 @@
 package io.orthant.testkit.cli;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.github.luben.zstd.Zstd;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.cli.cluster.LocalCluster;
@@ -368,6 +370,30 @@ class ImportArrivalTest {
                 Path.of("src/test/resources/tables/floats.parquet"));
 
         assertThat(listPairs(client, "income:", false)).containsExactly("income:20000000=1");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void readsAParquetIdThatResemblesAHeader() {
+        assertLoads("id-like-header.parquet");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void readsAFirstParquetIdThatResemblesAType() {
+        assertLoads("id-like-type.parquet");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void readsAnInferredRequiredColumnOfFastparquet() {
+        assertLoads("required.parquet");
+    }
+
+    private static void assertLoads(String fileName) {
+        Path file = Path.of("src/test/resources/tables", fileName);
+        ImportSettings settings = new ImportSettings(null, "valid-parquet", "", TableColumns.DEFAULT, false, false, 8);
+        assertThatCode(() -> importPaths(CLIENTS.get(IdType.STRING), settings, file)).doesNotThrowAnyException();
     }
 
     @Test

@@ -251,7 +251,7 @@ class MoveScenarioTest {
         scenario.simulation.getNetwork().isolateNode("n1");
         scenario.clients.beginUpdate(IdInterval.ALL).sendAttempt(leader, Duration.ofMillis(50));
         scenario.runForMillis(100);
-        leader.getMachine().killProcess();
+        leader.getMachine().killProcessAndLoseUnsyncedWrites();
         leader.start();
         scenario.runForMillis(2000);
         assertThat(leader.findReplica(0).attest().commitIndex()).isGreaterThan(commitIndex);

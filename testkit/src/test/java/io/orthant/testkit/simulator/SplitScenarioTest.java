@@ -55,7 +55,7 @@ class SplitScenarioTest {
         scenario.runForMillis(idleMillis);
         ReplicaStatus before = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
         scenario.simulation.getNetwork().isolateNode("n3");
-        laggard.getMachine().killProcess();
+        laggard.getMachine().killProcessAndLoseUnsyncedWrites();
         laggard.start();
         scenario.runForMillis(3000);
         ReplicaStatus after = laggard.findReplica(RIGHT_RANGE_ID).getStatus();
