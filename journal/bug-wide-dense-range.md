@@ -16,7 +16,7 @@ could commit an entry that no replica can apply. So:
 
 **Cost.** No format changes. A leader reads the chunk headers of a batch of over 2^20 pairs once more. With manual placement, a full range refuses new users until it is split.
 
-**What remains.** A range of release 0.1.0 with over 2.1 billion users cannot be converted; it must be split before the upgrade.
+**What remains.** A range of release 0.1.0 with over 2.1 billion users cannot be converted; it is [refused](bug-oversized-range-not-refused.md), and must be split before the upgrade.
 
 **Tests.** `SmallHeapTest`, scenario `CONSECUTIVE_IDS`, and `RowLimitTest`. Each failed without its fix. The first versions of the latter did not: the fixture's small heap refused the batches for another reason,
 and the follower had renumbered in time. On three real nodes, all 2^32 IDs loaded from four files in 4 s. With manual placement the import stopped at 2.08 billion with 504, and the nodes restarted.

@@ -5,6 +5,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.rows.DenseChunks;
 import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.TagKey;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the segment files of format 1 of one range to a base file of the current format. */
@@ -38,6 +40,11 @@ public final class Version1Converter implements AutoCloseable {
     public void addFile(String name, InputFile input) throws IOException {
         inputs.add(input);
         files.add(new Version1File(name, input, interval));
+    }
+
+    /** Adds the known users of the files to {@code chunks}. */
+    public void collectDenseChunks(DenseChunks chunks) throws CorruptSegmentException {
+        forEachSlice(TagKey.KNOWN_USERS, members -> chunks.addUsers(members.openCursor()));
     }
 
     /**
@@ -78,17 +85,24 @@ public final class Version1Converter implements AutoCloseable {
     }
 
     private void copyTag(TagKey key, RangeStore store) throws CorruptSegmentException {
+        Kind kind = key.isInternal() ? Kind.ADD_KNOWN_USERS : Kind.ADD;
+        String tag = key.isInternal() ? UpdateBatch.NO_TAG : key.toString();
+        forEachSlice(
+                key,
+                members -> store.apply(
+                        new UpdateBatch.Builder().append(kind, tag, members).build()));
+    }
+
+    private void forEachSlice(TagKey key, Consumer<IdSet> visitor) throws CorruptSegmentException {
         NavigableSet<Long> firstIds = new TreeSet<>(List.of(interval.firstId()));
         for (Version1File file : files) {
             firstIds.addAll(file.listSliceStarts(key));
         }
-        Kind kind = key.isInternal() ? Kind.ADD_KNOWN_USERS : Kind.ADD;
-        String tag = key.isInternal() ? UpdateBatch.NO_TAG : key.toString();
         for (long firstId : firstIds) {
             Long nextId = firstIds.higher(firstId);
             IdSet members = readMembers(key, new IdInterval(firstId, nextId == null ? interval.lastId() : nextId - 1));
             if (members != null) {
-                store.apply(new UpdateBatch.Builder().append(kind, tag, members).build());
+                visitor.accept(members);
             }
         }
     }

@@ -1,9 +1,12 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.rows.DenseChunks;
 import io.orthant.bitmap.segment.CorruptSegmentException;
 import io.orthant.bitmap.segment.InputFile;
 import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.segment.Version1Converter;
+import io.orthant.raft.Entry;
 import io.orthant.server.replica.RangeImage.StoredFile;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.UnreadableFileException;
@@ -15,12 +18,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Loads the segment files of a starting node's replicas in parallel. Files of format 1 are converted to a new file first.
- * They stay until the log refers to that one, so a crash only repeats the conversion.
+ * They stay until the log refers to that one, so a crash only repeats the conversion. A refusal deletes the new files.
  */
 final class ReplicaLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLoader.class);
@@ -32,11 +37,16 @@ final class ReplicaLoader {
     /** The halves of a split may share files. */
     private final Map<String, SegmentFile> openFiles = new HashMap<>();
 
+    private final ConversionSpace conversionSpace;
     private int runningCount;
+
+    /** They stop the start once no worker writes a file. */
+    private final List<IOException> failures = new CopyOnWriteArrayList<>();
 
     ReplicaLoader(Environment environment, SegmentFiles segmentFiles) {
         this.environment = environment;
         this.segmentFiles = segmentFiles;
+        conversionSpace = new ConversionSpace(environment.disk());
         startMillis = environment.loop().getWallClockMillis();
     }
 
@@ -55,20 +65,22 @@ final class ReplicaLoader {
                     segmentFiles.createName(replica.image.descriptor().getRangeId());
             environment.workers().execute(Priority.BACKGROUND, () -> {
                 try {
-                    loadReplica(replica, convertedName);
+                    loadReplica(replica, convertedName, node.log().version() == 1);
                 } catch (CorruptSegmentException | NoSuchFileException | UnreadableFileException e) {
                     replica.damage = e.toString();
                 } catch (IOException e) {
-                    throw createStartError(e);
+                    failures.add(e);
                 }
                 environment.loop().execute(() -> {
                     if (--runningCount == 0) {
                         openFiles.values().forEach(SegmentFile::release);
-                        LOGGER.info(
-                                "Loaded {} replicas in {} ms",
-                                node.replicas().size(),
-                                environment.loop().getWallClockMillis() - startMillis);
-                        callback.run();
+                        finishLoading(() -> {
+                            LOGGER.info(
+                                    "Loaded {} replicas in {} ms",
+                                    node.replicas().size(),
+                                    environment.loop().getWallClockMillis() - startMillis);
+                            callback.run();
+                        });
                     }
                 });
             });
@@ -79,7 +91,35 @@ final class ReplicaLoader {
         return new UncheckedIOException("cannot open the data directory: " + cause.getMessage(), cause);
     }
 
-    private void loadReplica(StoredReplica replica, String convertedName) throws IOException {
+    private void finishLoading(Runnable callback) {
+        if (failures.isEmpty() && !conversionSpace.hasReservation()) {
+            callback.run();
+            return;
+        }
+        environment.workers().execute(Priority.BACKGROUND, () -> {
+            try {
+                if (!failures.isEmpty()) {
+                    throw new IOException(
+                            failures.stream()
+                                    .map(IOException::getMessage)
+                                    .distinct()
+                                    .collect(Collectors.joining("; ")),
+                            failures.getFirst());
+                }
+                conversionSpace.requireSpace();
+            } catch (IOException e) {
+                try {
+                    conversionSpace.deleteFiles();
+                } catch (IOException deletionFailure) {
+                    e.addSuppressed(deletionFailure);
+                }
+                throw createStartError(e);
+            }
+            environment.loop().execute(callback);
+        });
+    }
+
+    private void loadReplica(StoredReplica replica, String convertedName, boolean hasVersion1Log) throws IOException {
         RangeImage image = replica.image;
         for (StoredFile file : image.files()) {
             try (InputFile input = environment.disk().openFile(file.name())) {
@@ -87,8 +127,13 @@ final class ReplicaLoader {
             }
         }
         List<SegmentFile> files = new ArrayList<>();
-        if (isVersion1(image)) {
-            convertFiles(image, convertedName);
+        if (hasVersion1Log && image.files().isEmpty()) {
+            conversionSpace.reserveLogSpace();
+            requireRowCapacity(replica, new DenseChunks());
+        } else if (isVersion1(image)) {
+            if (!tryConvertFiles(replica, convertedName)) {
+                return;
+            }
             files.add(openFile(convertedName));
         } else {
             for (StoredFile file : image.files()) {
@@ -130,7 +175,34 @@ final class ReplicaLoader {
         }
     }
 
-    private void convertFiles(RangeImage image, String convertedName) throws IOException {
+    /**
+     * Release 0.1.0 had no limit of rows, so its files and entries may exceed the tiles of a range.
+     *
+     * @param chunks those of the replica's files
+     */
+    private static void requireRowCapacity(StoredReplica replica, DenseChunks chunks) throws IOException {
+        for (Entry entry : replica.toRecord().write().entries()) {
+            Command command = RangeState.decodeCommand(entry);
+            byte[] batch = command instanceof Command.ApplyWrite apply
+                    ? apply.write().operation().findBatch()
+                    : null;
+            if (batch != null) {
+                chunks.addBatch(UpdateBatch.wrap(batch));
+            } else if (command instanceof Command.Split(long atId)) {
+                chunks.removeFrom(atId);
+            }
+        }
+        if (chunks.getPeakCount() > DenseChunks.MAX_COUNT) {
+            throw new IOException("range " + replica.image.descriptor().interval() + " has " + chunks.getPeakCount()
+                    + " dense chunks of 65536 IDs, and the limit is " + DenseChunks.MAX_COUNT
+                    + ". The stored data is unchanged: start release 0.1.0, split the range, and keep the node running"
+                    + " for an hour, so that it saves both halves");
+        }
+    }
+
+    /** Returns false if the disk lacks the space. */
+    private boolean tryConvertFiles(StoredReplica replica, String convertedName) throws IOException {
+        RangeImage image = replica.image;
         LOGGER.info(
                 "Converting the files of range {} from format 1",
                 image.descriptor().interval());
@@ -138,7 +210,11 @@ final class ReplicaLoader {
             for (StoredFile file : image.files()) {
                 converter.addFile(file.name(), environment.disk().openFile(file.name()));
             }
-            segmentFiles.writeFile(
+            DenseChunks chunks = new DenseChunks();
+            converter.collectDenseChunks(chunks);
+            requireRowCapacity(replica, chunks);
+            return conversionSpace.tryWriteFile(
+                    segmentFiles,
                     convertedName,
                     output -> converter.writeBaseFile(
                             environment.nativeHeap(), startMillis, image.clockMillis(), output));

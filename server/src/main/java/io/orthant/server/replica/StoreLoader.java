@@ -165,7 +165,8 @@ final class StoreLoader {
         try (Arena arena = Arena.ofConfined()) {
             LogReader.Content log = LogReader.readLog(disk, arena);
             log.records().forEach(bytes -> replayRecord(LogRecords.CODEC.decode(bytes)));
-            return new LogReader.Content(List.of(), log.sequence(), log.nextFileNumber(), log.condition());
+            return new LogReader.Content(
+                    List.of(), log.sequence(), log.nextFileNumber(), log.condition(), log.version());
         }
     }
 

@@ -19,9 +19,11 @@ public final class LogReader {
      * The intact content of a log.
      *
      * @param sequence that of the last batch, or 0 for an empty log
+     * @param version the format version of the last batch
      */
-    public record Content(List<ByteBuffer> records, long sequence, long nextFileNumber, LogCondition condition) {
-        public static final Content EMPTY = new Content(List.of(), 0, 1, LogCondition.INTACT);
+    public record Content(
+            List<ByteBuffer> records, long sequence, long nextFileNumber, LogCondition condition, int version) {
+        public static final Content EMPTY = new Content(List.of(), 0, 1, LogCondition.INTACT, LogFormat.VERSION);
     }
 
     private record Batch(Header header, ByteBuffer body) {}
@@ -77,12 +79,12 @@ public final class LogReader {
             } else if (last.identityHash() != LogFormat.hashIdentity(disk.getFileIdentity(name))) {
                 condition = LogCondition.COPIED;
             }
-            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition);
+            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition, last.version());
         }
         if (markedSequence > 0 || hasInvalidEnd) {
             throw new CorruptLogException("no log file starts with an intact batch");
         }
-        return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT);
+        return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT, LogFormat.VERSION);
     }
 
     /** Returns the names of the log's files, without similar ones such as an operator's copies. */
