@@ -24,6 +24,13 @@ final class Checkpointer {
     /** A full or failing disk is retried this often. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Replayed entries are saved this long after a start at the latest, also if the range's clock stands still. */
+    private static final long START_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** By the range's clock. It limits the checkpoints of a range that deletes a tag record with every operation. */
+    private static final long MIN_IMAGE_AGE_MILLIS = TimeUnit.MINUTES.toMillis(2);
+
+    private final long creationNanos;
     private final ReplicaRegistry host;
     private final Environment environment;
     private final MemoryBudget memory;
@@ -46,7 +53,8 @@ final class Checkpointer {
         this.memory = memory;
         // At least two, so that a long compaction does not hold up the checkpoints that release memory.
         maxRunningCount = Math.clamp(environment.workers().getParallelism() / 2, 2, 4);
-        nextCompactionNanos = environment.loop().getNanoTime();
+        creationNanos = environment.loop().getNanoTime();
+        nextCompactionNanos = creationNanos;
         nextAttemptNanos = nextCompactionNanos;
     }
 
@@ -166,7 +174,9 @@ final class Checkpointer {
         for (Replica replica : host.getReplicas()) {
             ReplicaPersistence persistence = replica.getPersistence();
             RangeImage image = persistence.getImage();
-            if (image == null || !host.getStore().isPinningLog(persistence.getImageFileNumber())) {
+            if (image == null
+                    || !(host.getStore().isPinningLog(persistence.getImageFileNumber())
+                            || needsErasingCheckpoint(replica, image))) {
                 continue;
             }
             if (!hasUnsavedEntries(replica)) {
@@ -175,6 +185,27 @@ final class Checkpointer {
                 startCheckpoint(replica, false);
             }
         }
+    }
+
+    /**
+     * Each start copies the image and the later entries to a new log file. So the age of that file cannot bound the age of deleted
+     * IDs in replayed entries, or of dropped names in the image.
+     */
+    private boolean needsErasingCheckpoint(Replica replica, RangeImage image) {
+        if (!hasUnsavedEntries(replica)) {
+            return false;
+        }
+        ReadView view = replica.getApplier().getView();
+        boolean isImageOld = view.clockMillis() - image.clockMillis() >= MIN_IMAGE_AGE_MILLIS;
+        if (replica.getPersistence().getCompactionPolicy().hasReplayedEntriesAfter(image.index())) {
+            return isImageOld || environment.loop().getNanoTime() - creationNanos >= START_DELAY_NANOS;
+        }
+        return isImageOld
+                && view.tagVersions().forgottenId()
+                        > ImageMetadata.copyOf(image.metadata())
+                                .getTags()
+                                .versions()
+                                .forgottenId();
     }
 
     /** Round robin by range ID, so that a hot range cannot keep deleted users in another range's files. */

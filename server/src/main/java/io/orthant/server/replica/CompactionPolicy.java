@@ -113,6 +113,11 @@ final class CompactionPolicy {
         growthMillis = nowMillis;
     }
 
+    /** Returns whether an image at {@code imageIndex} lacks entries that may be older than the log file that holds them. */
+    boolean hasReplayedEntriesAfter(long imageIndex) {
+        return imageIndex < replayEndIndex;
+    }
+
     /** Returns the state for a file that keeps the deleted data of {@code store}. */
     PurgeState getPurgeState(RangeStore store) {
         return new PurgeState(cleanMillis, hasDroppedTags(store));

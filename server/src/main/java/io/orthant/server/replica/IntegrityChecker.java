@@ -5,7 +5,7 @@ import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
-import io.orthant.server.replica.ReplicaMessages.DigestReport;
+import io.orthant.server.replica.ReplicaMessages.StateDigestReport;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers.Priority;
@@ -73,7 +73,7 @@ final class IntegrityChecker {
             }
             environment.loop().execute(() -> {
                 runningDigestCount--;
-                DigestReport report = new DigestReport(
+                StateDigestReport report = new StateDigestReport(
                         replica.getRangeId(), index, replica.getRaft().getReplicaId(), digest);
                 for (Member member : replica.getDescriptor().configuration().members()) {
                     host.getTransport().send(member.nodeId(), Transport.Lane.REPLICATION, report);
@@ -83,7 +83,7 @@ final class IntegrityChecker {
     }
 
     /** Each replica judges only itself: it is rebuilt if a majority of the voters agrees on another digest. */
-    void handleReport(DigestReport report) {
+    void handleReport(StateDigestReport report) {
         Replica replica = host.findReplica(report.rangeId());
         if (replica == null) {
             return;

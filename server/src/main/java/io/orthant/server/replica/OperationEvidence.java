@@ -43,6 +43,9 @@ public record OperationEvidence(long lastId, long completedId, NavigableMap<Long
         versions.resolvedIds().forEach(ids::add);
         versions.idsByTag().values().forEach(id -> raisePhase(phases, id, Phase.COMMITTED));
         versions.idsByPrefix().values().forEach(id -> raisePhase(phases, id, Phase.COMMITTED));
+        if (versions.forgottenId() > 0) {
+            raisePhase(phases, versions.forgottenId(), Phase.COMMITTED);
+        }
         registry.recentOutcomes().keySet().forEach(id -> raisePhase(phases, id, Phase.FINISHED));
         registry.openOperations().values().stream()
                 .filter(open -> open.state() == State.COMMITTED)

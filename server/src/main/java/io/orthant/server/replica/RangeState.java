@@ -141,7 +141,7 @@ final class RangeState {
             case Command.Split(long atId) -> new Result.SplitOff(List.of(split(atId)));
             case Command.Reconcile reconcile -> reconcile(reconcile);
             case Command.AdvanceClock(long elapsedMillis) -> {
-                producers.advanceClock(elapsedMillis);
+                advanceClock(elapsedMillis);
                 yield DONE;
             }
             case Command.CompareDigests() ->
@@ -149,9 +149,18 @@ final class RangeState {
         };
     }
 
+    private void advanceClock(long elapsedMillis) {
+        long previousPeriod = producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS;
+        producers.advanceClock(elapsedMillis);
+        if (producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS > previousPeriod) {
+            metadata = stager.expireRecords(TagRecordExpiry.readFrom(metadata), producers.getClockMillis())
+                    .writeTo(metadata);
+        }
+    }
+
     private Result applyWrite(Command.ApplyWrite command) {
         Write write = command.write();
-        producers.advanceClock(command.elapsedMillis());
+        advanceClock(command.elapsedMillis());
         store.setClockMillis(producers.getClockMillis());
         // A split may have entered the log after the leader checked the bounds.
         if (!write.interval().equals(descriptor.interval())) {

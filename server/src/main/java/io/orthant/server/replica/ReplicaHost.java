@@ -20,7 +20,6 @@ import io.orthant.server.replica.RecoveryMessages.RecoveryRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.CommittedHistory;
-import io.orthant.server.replica.ReplicaMessages.DigestReport;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
@@ -31,6 +30,7 @@ import io.orthant.server.replica.ReplicaMessages.ReplicaDeleted;
 import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.ReplicaMessages.StateDigestReport;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
@@ -155,7 +155,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(SnapshotOffer.class, snapshotReceiver::handleOffer);
         registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
-        registerHandler(DigestReport.class, (_, report) -> integrityChecker.handleReport(report));
+        registerHandler(StateDigestReport.class, (_, report) -> integrityChecker.handleReport(report));
         registerHandler(ReplicaDeleted.class, (_, deleted) -> handleDeletedReplica(deleted));
         registerHandler(RecoveryRequest.class, (nodeId, request) -> {
             // The sender may continue a range because this node reports no newer replica.

@@ -16,7 +16,7 @@ public final class ReplicaMessages {
             SnapshotOffer.class,
             ChunkRequest.class,
             ChunkResponse.class,
-            DigestReport.class,
+            StateDigestReport.class,
             ReplicaDeleted.class,
             RecoveryMessages.RecoveryRequest.class,
             RecoveryMessages.RecoveryReply.class,
@@ -67,7 +67,11 @@ public final class ReplicaMessages {
     /** {@code bytes} is null if the sender no longer has the file. */
     public record ChunkResponse(long transferId, String fileName, long offset, byte @Nullable [] bytes) {}
 
-    public record DigestReport(long rangeId, long index, int replicaId, long digest) {}
+    /**
+     * A replica that a majority contradicts is rebuilt, so each definition of the digest needs its own message type. Nodes skip
+     * the types of other releases.
+     */
+    public record StateDigestReport(long rangeId, long index, int replicaId, long digest) {}
 
     /**
      * What the sender has space for. It is sent only near a limit, and once afterwards.

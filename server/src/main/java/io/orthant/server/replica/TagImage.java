@@ -44,7 +44,8 @@ record TagImage(TagVersions versions, TagOperationRegistry registry) {
         return (versions.estimateEncodedBytes() + registry.estimateEncodedBytes()) * 4 / 3;
     }
 
+    /** Omits the records of completed operations. Replicas that were upgraded at different log indexes expire them at different ones. */
     long computeDigest() {
-        return Arrays.hashCode(CODEC.encode(this));
+        return Arrays.hashCode(CODEC.encode(new TagImage(versions.withForgottenId(versions.completedId()), registry)));
     }
 }

@@ -109,6 +109,14 @@ final class TagStager {
         return reply;
     }
 
+    /** Deletes the records that {@code expiry} covers if it is due, and returns the expiry that is pending afterwards. */
+    TagRecordExpiry expireRecords(TagRecordExpiry expiry, long clockMillis) {
+        if (expiry.isDue(versions, clockMillis)) {
+            versions = versions.withForgottenId(expiry.operationId());
+        }
+        return expiry.computeNext(versions, store.getVersion(), clockMillis);
+    }
+
     /** After a loss of entries, a staged replace may lack members. Its later steps then reply {@link TagStep#NOT_APPLIED}. */
     void discardReplacements() {
         for (TagChange change : versions.staged()) {

@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
 import java.time.Duration;
 import java.util.Base64;
@@ -18,7 +19,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deleted data that no segment file holds must leave the log within an hour too. */
 class ErasureTest extends ReplicaHostFixture {
@@ -37,7 +39,6 @@ class ErasureTest extends ReplicaHostFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void deletedUnknownIdLeavesTheLogDespiteRestarts() {
         IdSet ids = IdSet.ofStrings(List.of(StringId.parse(SECRET, IdHash.SHA_256)));
         applyOperation(new Operation.Update(new UpdateBatch.Builder()
@@ -54,16 +55,45 @@ class ErasureTest extends ReplicaHostFixture {
         assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void nameOfADroppedTagLeavesTheLog() {
-        applyOperation(new Operation.ChangeTags(new TagStep.Stage(1, new TagOperation.Drop(TagSet.ofName(SECRET)))));
-        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(1, true, 0)));
-        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(2, false, 1)));
+    /** The first drop is pending when the second arrives, which therefore waits longest. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, 60})
+    void nameOfADroppedTagLeavesTheLog(int restartPeriodMinutes) {
+        dropTags(1, TagSet.ofPrefix(SECRET + "-1"));
+        simulation.runFor(Duration.ofSeconds(70));
+        dropTags(3, TagSet.ofName(SECRET));
 
-        simulation.runFor(Duration.ofHours(1));
+        for (int minute = 0; minute < 60; minute += restartPeriodMinutes) {
+            restartNode("n1");
+            simulation.runFor(Duration.ofMinutes(restartPeriodMinutes));
+        }
 
         assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
+    }
+
+    @Test
+    void recordOfADropStaysForTenMinutesAfterItsCompletion() {
+        applyOperation(new Operation.ChangeTags(new TagStep.Stage(1, new TagOperation.Drop(TagSet.ofName(SECRET)))));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(1, true, 0)));
+        simulation.runFor(Duration.ofMinutes(15));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(2, false, 1)));
+        LocalReplica replica = hosts.get("n1").findReplica(0);
+
+        simulation.runFor(Duration.ofMinutes(10));
+        TagImage before = new TagImage(replica.getView().tagVersions(), TagOperationRegistry.EMPTY);
+        simulation.runFor(Duration.ofMinutes(3));
+        TagImage after = new TagImage(replica.getView().tagVersions(), TagOperationRegistry.EMPTY);
+
+        assertThat(before.versions().getOperationId(SECRET)).isOne();
+        assertThat(after.versions().isEmpty()).isTrue();
+        assertThat(after.versions().forgottenId()).isOne();
+        assertThat(after.computeDigest()).isEqualTo(before.computeDigest());
+    }
+
+    private void dropTags(long operationId, TagSet targets) {
+        applyOperation(new Operation.ChangeTags(new TagStep.Stage(operationId, new TagOperation.Drop(targets))));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(operationId, true, operationId - 1)));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(operationId + 1, false, operationId)));
     }
 
     private void applyOperation(Operation operation) {

@@ -4,19 +4,23 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
 import io.orthant.server.replica.ReconciliationKeys;
 import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.replica.TagRecordExpiry;
 import io.orthant.server.replica.tags.Admission;
 import io.orthant.server.replica.tags.Decision;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Ends the operations that a range has lost. Queries of their tags fail, and their staged copies remain, until all ranges have a
  * {@code completedId} beyond them. Only a later operation spreads that, so the leader of a reconciled range runs an empty one.
+ * The leader of the first range does the same after a drop, whose records expire only once the ranges know that it is complete.
  * Runs on the event loop.
  */
 final class TagReconciler {
@@ -41,6 +45,21 @@ final class TagReconciler {
 
     void start() {
         loop.repeat(TagRecovery.RENEWAL_PERIOD_NANOS, this::checkReplicas);
+        loop.repeat(TimeUnit.MILLISECONDS.toNanos(TagRecordExpiry.CHECK_PERIOD_MILLIS), this::announceCompletedDrops);
+    }
+
+    private void announceCompletedDrops() {
+        LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(0));
+        if (replica == null || !replica.isLeader() || isRunning) {
+            return;
+        }
+        ReadView view = replica.getView();
+        long announcedId = view.tagVersions().completedId();
+        if (view.tagRegistry().getCompletedId() > announcedId
+                && TagRecordExpiry.findLastDropId(view.tagVersions(), view.data()) > announcedId) {
+            isRunning = true;
+            var _ = runEmptyOperation().whenCompleteAsync((_, _) -> isRunning = false, loop);
+        }
     }
 
     private void checkReplicas() {

@@ -120,6 +120,15 @@ public record TagVersions(
                 .sorted()
                 .limit(Math.max(0, countRecords() - MAX_RECORD_COUNT))
                 .reduce(forgottenId, Math::max);
+        return retainRecords(newCompletedId, newForgottenId);
+    }
+
+    /** Deletes the records up to {@code operationId}, which must not exceed {@code completedId}. */
+    public TagVersions withForgottenId(long operationId) {
+        return retainRecords(completedId, Math.max(forgottenId, operationId));
+    }
+
+    private TagVersions retainRecords(long newCompletedId, long newForgottenId) {
         return new TagVersions(
                 newCompletedId,
                 newForgottenId,
