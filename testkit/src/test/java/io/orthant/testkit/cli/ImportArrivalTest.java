@@ -1,11 +1,10 @@
 package io.orthant.testkit.cli;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import com.github.luben.zstd.Zstd;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.cli.cluster.LocalCluster;
@@ -48,6 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The result of an import depends on its rows, and not on how they reach the cluster. */
@@ -393,7 +393,8 @@ class ImportArrivalTest {
     private static void assertLoads(String fileName) {
         Path file = Path.of("src/test/resources/tables", fileName);
         ImportSettings settings = new ImportSettings(null, "valid-parquet", "", TableColumns.DEFAULT, false, false, 8);
-        assertThatCode(() -> importPaths(CLIENTS.get(IdType.STRING), settings, file)).doesNotThrowAnyException();
+        assertThatCode(() -> importPaths(CLIENTS.get(IdType.STRING), settings, file))
+                .doesNotThrowAnyException();
     }
 
     @Test
