@@ -30,7 +30,7 @@ but that log has no index and keeps only four files.
 ## Cost
 
 Up to a quarter of the heap on a leader during transfers. In the case above, updates and deletions of that range wait, or get 429, for the rest of the second transfer: its third replica comes before
-their availability. A change of the leader starts the count of transfers anew.
+their availability. A change of the leader starts the count of transfers anew. bug-slow-follower-blocks-updates.md replaced the refusal with a lower rate.
 
 ## Tests
 

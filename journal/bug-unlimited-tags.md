@@ -34,7 +34,7 @@ filled with 1.14 million tags until a node of 256 MiB ended. This version starte
 
 A heap of 256 MiB takes about 230,000 names of 25 bytes, where it survived about 800,000 with no space for anything else.
 Leaders decide independently, so several can fill the same free space within the 0.1 s or so that a report takes. With three leaders that is at most half of the heap; a node that follows many
-leaders has no such bound. The 4 to 8 bytes that each further range takes per tag are not charged.
+leaders has no such bound. For the bytes that each range takes per tag, see bug-tags-times-ranges.md.
 
 During a rolling upgrade, an old node does not understand the refusal, and its client gets 504 instead of 413.
 

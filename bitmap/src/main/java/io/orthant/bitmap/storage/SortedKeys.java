@@ -19,11 +19,15 @@ final class SortedKeys {
     /** The heap of the names; a key that was added twice counts twice. */
     final long maxNameBytes;
 
+    /** A key that was added twice counts twice. */
+    final long maxKeyCount;
+
     private volatile State state;
 
     SortedKeys(TagKey[] sortedKeys) {
         state = new Sorted(sortedKeys);
         addedCount = 0;
+        maxKeyCount = sortedKeys.length;
         maxNameBytes =
                 Arrays.stream(sortedKeys).mapToLong(TagNameUsage::getByteCount).sum();
     }
@@ -31,6 +35,7 @@ final class SortedKeys {
     private SortedKeys(Added added) {
         state = added;
         addedCount = added.previous().addedCount + 1;
+        maxKeyCount = added.previous().maxKeyCount + 1;
         maxNameBytes = added.previous().maxNameBytes + TagNameUsage.getByteCount(added.key());
     }
 

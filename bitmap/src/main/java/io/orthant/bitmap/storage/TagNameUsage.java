@@ -3,10 +3,13 @@ package io.orthant.bitmap.storage;
 import java.util.BitSet;
 import java.util.List;
 
-/** Estimates the Java heap of tag names. A name takes it once, however many ranges contain the tag. */
+/** Estimates the Java heap of tag names. A name takes it once, and each range that contains the tag has a reference to it. */
 public final class TagNameUsage {
     /** A {@link TagKey}, the header of its name, its slot, its buckets and its nodes in the skip list. */
     public static final int OVERHEAD_BYTES = 168;
+
+    /** An element of a range's {@link SortedKeys}, and its share of the page arrays of the {@link TagDirectory}. */
+    public static final int REFERENCE_BYTES = 5;
 
     private TagNameUsage() {}
 
@@ -24,6 +27,16 @@ public final class TagNameUsage {
     /** Returns an upper bound of the heap of the names in {@code version}, in constant time. */
     public static long getMaxBytes(RangeVersion version) {
         return version.getContent().keys.maxNameBytes;
+    }
+
+    /** Returns an upper bound of the heap of the references in {@code version}. The halves of a split share them only until a restart. */
+    public static long getReferenceBytes(RangeVersion version) {
+        return version.getContent().keys.maxKeyCount * REFERENCE_BYTES;
+    }
+
+    /** Returns whether {@code version} contains the tag. It interns no name that is not stored. */
+    public static boolean isReferenced(RangeVersion version, byte[] bytes, int offset, int length) {
+        return TagKey.isIndexed(bytes, offset, length) && version.hasTag(TagKey.of(bytes, offset, length));
     }
 
     /** Returns the number of drops whose names {@code version} may still hold. */

@@ -15,7 +15,8 @@ import java.util.Map;
  * what one of them has no space for; a follower cannot, since every later entry of the range waits for the one that it drops.
  */
 final class LimitExchange {
-    private static final LimitReport UNLIMITED = new LimitReport(false, 0, Long.MAX_VALUE);
+    private static final LimitReport UNLIMITED =
+            new LimitReport(false, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
     private static final int REPORT_TICKS = Replica.TICKS_PER_SECOND / 2;
 
@@ -66,7 +67,9 @@ final class LimitExchange {
                 combined = new LimitReport(
                         combined.isDiskLow() || report.isDiskLow(),
                         Math.max(combined.producerUsagePercent(), report.producerUsagePercent()),
-                        Math.min(combined.freeTagBytes(), report.freeTagBytes()));
+                        Math.min(combined.freeTagBytes(), report.freeTagBytes()),
+                        Math.min(combined.freeTagReferenceBytes(), report.freeTagReferenceBytes()),
+                        Math.min(combined.freeTagRecoveryBytes(), report.freeTagRecoveryBytes()));
             }
         }
         return combined;
@@ -76,6 +79,8 @@ final class LimitExchange {
         return new LimitReport(
                 memory.isDiskLow(),
                 memory.getProducerBudget().getUsagePercent(),
-                memory.getTagBudget().getFreeBytes());
+                memory.getTagBudget().getFreeBytes(),
+                memory.getTagBudget().getFreeReferenceBytes(),
+                memory.getTagBudget().getFreeRecoveryBytes());
     }
 }

@@ -2,6 +2,7 @@ package io.orthant.server.replica;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.rows.RowDemand;
+import io.orthant.bitmap.storage.TagNameUsage;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
@@ -98,16 +99,22 @@ final class Proposer {
                 || !tryReserveMemory(write.operation())) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
-            proposeIfTagsFit(write, fence, maxProducerCount, limits.freeTagBytes(), callback);
+            proposeIfTagsFit(write, fence, maxProducerCount, limits, callback);
         }
     }
 
     private void proposeIfTagsFit(
-            Write write, @Nullable Write fence, int maxProducerCount, long freeTagBytes, WriteCallback callback) {
+            Write write, @Nullable Write fence, int maxProducerCount, LimitReport limits, WriteCallback callback) {
+        // The cluster of a backup may have exceeded the limits for clients.
+        boolean isRestore = write.operation() instanceof Operation.Restore;
+        long freeTagBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagBytes();
+        long freeReferenceBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagReferenceBytes();
         TagBudget tags = memory.getTagBudget();
         long tagBytes = tags.estimateNewBytes(write.operation(), freeTagBytes);
         RowDemand rows = rowLimit.findAdmissibleDemand(write, term.applier().getView());
-        if (tagBytes > freeTagBytes) {
+        if (tagBytes > freeTagBytes
+                || !TagBudget.admitsReferences(
+                        write.operation(), term.applier().getView().data(), freeReferenceBytes)) {
             tags.recordRefusal();
             callback.onOutcome(Outcome.TAG_LIMIT, 0);
         } else if (rows == null || (tagBytes > 0 && tags.getReservedBytes() + tagBytes > freeTagBytes)) {
@@ -176,6 +183,10 @@ final class Proposer {
                         term.applier().getProducers(), combineLimits().producerUsagePercent())
                 || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
                 || !term.canChangeConfiguration()) {
+            callback.accept(Outcome.BUSY);
+        } else if (TagNameUsage.getReferenceBytes(term.applier().getView().data())
+                > combineLimits().freeTagReferenceBytes()) {
+            memory.getTagBudget().recordRefusal();
             callback.accept(Outcome.BUSY);
         } else {
             propose(
@@ -261,7 +272,8 @@ final class Proposer {
         boolean isSave = isSave(operation);
         if (unappliedBytes > memory.getUnappliedLimit() * (isLarge ? 1 : 2)
                 || (operation.findBatch() != null
-                        && memory.getLogHolds().isThrottled(term.getDescriptor().getRangeId()))
+                        && !memory.getLogHolds()
+                                .tryAdmitUpdate(term.getDescriptor().getRangeId(), byteCount, loop.getNanoTime()))
                 || (isSave && lastSaveIndex > term.getAppliedIndex())
                 || (operation instanceof Operation.ChangeTags(TagStep.Begin begin) && !admitsOpenOperation(begin))) {
             return false;

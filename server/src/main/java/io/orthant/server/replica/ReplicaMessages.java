@@ -78,8 +78,15 @@ public final class ReplicaMessages {
      *
      * @param producerUsagePercent 100 at the limit for new producers
      * @param freeTagBytes the heap that further tag names may take
+     * @param freeTagReferenceBytes the heap that further references of ranges to tag names may take
+     * @param freeTagRecoveryBytes the heap that the names and references of a restore may take
      */
-    public record LimitReport(boolean isDiskLow, int producerUsagePercent, long freeTagBytes) {}
+    public record LimitReport(
+            boolean isDiskLow,
+            int producerUsagePercent,
+            long freeTagBytes,
+            long freeTagReferenceBytes,
+            long freeTagRecoveryBytes) {}
 
     /** The sender's replicas that wait for other nodes after a reboot. It is repeated each second while there are any. */
     public record RebootWaitReport(List<RebootWait> waits) {}

@@ -15,7 +15,10 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Bounds the heap of a node's tag names, which no checkpoint or eviction releases, by refusing writes that create tags (I8). */
+/**
+ * Bounds the heap of a node's tag names and of its ranges' references to them, which no checkpoint or eviction releases, by refusing
+ * writes that create tags, and splits (I8). Names and references each have the limit for themselves.
+ */
 final class TagBudget {
     private static final Logger LOGGER = LoggerFactory.getLogger(TagBudget.class);
 
@@ -25,12 +28,20 @@ final class TagBudget {
     /** An update with a name takes at least 4 bytes of a batch, and a replace stores the name twice. */
     private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagNameUsage.OVERHEAD_BYTES / 4 + 1);
 
-    /** The three leaders of a replica group may fill the same free space at once, and a rebuilt node must hold the result. */
+    /** The three leaders of a replica group may fill the same free space at once, and a rebuilt or restored node must hold the result. */
     private static final int SNAPSHOT_LIMIT_FACTOR = 3;
+
+    private static final int MAX_REFERENCE_BYTES_PER_BATCH_BYTE = TagNameUsage.REFERENCE_BYTES / 4 + 1;
+
+    /** Returns the heap that a name adds, which is 0 if it is not new. */
+    private interface NameCost {
+        long getByteCount(byte[] bytes, int offset, int length);
+    }
 
     private final long limitBytes;
     private final BackgroundMeasurement measurement = new BackgroundMeasurement();
     private long usedBytes;
+    private long referenceBytes;
     private long measuredBytes;
 
     /** {@link TagNameUsage#getCreatedBytes} when {@link #measuredBytes} was current. */
@@ -58,16 +69,25 @@ final class TagBudget {
         return Math.max(0, limitBytes - usedBytes);
     }
 
+    long getFreeReferenceBytes() {
+        return Math.max(0, limitBytes - referenceBytes);
+    }
+
+    /** Returns the heap that the names and references of a snapshot or a restore may take. */
+    long getFreeRecoveryBytes() {
+        return Math.max(0, SNAPSHOT_LIMIT_FACTOR * limitBytes - usedBytes - referenceBytes);
+    }
+
     long getReservedBytes() {
         return reservedBytes;
     }
 
     boolean isHalfFull() {
-        return usedBytes > limitBytes / 2;
+        return Math.max(usedBytes, referenceBytes) > limitBytes / 2;
     }
 
     boolean admitsReplica() {
-        return usedBytes < SNAPSHOT_LIMIT_FACTOR * limitBytes;
+        return getFreeRecoveryBytes() > 0;
     }
 
     void reserveBytes(long byteCount) {
@@ -83,8 +103,9 @@ final class TagBudget {
         if (!hasLoggedRefusal) {
             hasLoggedRefusal = true;
             LOGGER.warn(
-                    "Refused a write that creates too many tags: tag names take {} of {} bytes on this node; drop tags, or raise the heap of all nodes",
+                    "Refused a write or a split because of too many tags on a member of its range: on this node, tag names take {} bytes and the ranges' references to them {}, of {} each; drop tags, or raise the heap of all nodes",
                     usedBytes,
+                    referenceBytes,
                     limitBytes);
         }
     }
@@ -97,34 +118,59 @@ final class TagBudget {
         byte[] batch = operation.findBatch();
         if (batch != null) {
             long maxBytes = (long) batch.length * MAX_BYTES_PER_BATCH_BYTE;
-            return reservedBytes + maxBytes <= freeBytes / 2
-                    ? maxBytes
-                    : countNewBytes(batch, operation instanceof Operation.ChangeTags ? 2 : 1, freeBytes);
+            if (reservedBytes + maxBytes <= freeBytes / 2) {
+                return maxBytes;
+            }
+        }
+        long copyCount = operation instanceof Operation.ChangeTags ? 2 : 1;
+        return countNewBytes(
+                operation,
+                freeBytes,
+                (bytes, offset, length) -> TagNameUsage.isStored(bytes, offset, length)
+                        ? 0
+                        : copyCount * (TagNameUsage.OVERHEAD_BYTES + length));
+    }
+
+    /** Returns whether the references that {@code operation} adds to {@code version} take at most {@code freeBytes}. */
+    static boolean admitsReferences(Operation operation, RangeVersion version, long freeBytes) {
+        byte[] batch = operation.findBatch();
+        if (batch != null && (long) batch.length * MAX_REFERENCE_BYTES_PER_BATCH_BYTE <= freeBytes) {
+            return true;
+        }
+        NameCost cost = (bytes, offset, length) ->
+                TagNameUsage.isReferenced(version, bytes, offset, length) ? 0 : TagNameUsage.REFERENCE_BYTES;
+        return countNewBytes(operation, freeBytes, cost) <= freeBytes;
+    }
+
+    private static long countNewBytes(Operation operation, long freeBytes, NameCost cost) {
+        byte[] batch = operation.findBatch();
+        if (batch != null) {
+            return countNewBytes(batch, freeBytes, cost);
         }
         if (operation instanceof Operation.ChangeTags(TagStep.Stage stage)
                 && (stage.operation() instanceof TagOperation.Save
                         || stage.operation() instanceof TagOperation.Replace)) {
             return stage.operation().targets().names().stream()
                     .map(name -> name.getBytes(StandardCharsets.UTF_8))
-                    .filter(name -> !TagNameUsage.isStored(name, 0, name.length))
-                    .mapToLong(name -> 2L * (TagNameUsage.OVERHEAD_BYTES + name.length))
+                    .mapToLong(name -> cost.getByteCount(name, 0, name.length))
                     .sum();
         }
         return 0;
     }
 
-    private static long countNewBytes(byte[] batch, int copyCount, long freeBytes) {
+    private static long countNewBytes(byte[] batch, long freeBytes, NameCost cost) {
         IntObjectMap<Boolean> nameChecksums = new IntObjectHashMap<>();
         long byteCount = 0;
         for (UpdateBatch.Cursor update = UpdateBatch.wrap(batch).openCursor();
                 byteCount <= freeBytes && update.next(); ) {
             int offset = update.getTagOffset();
             int length = update.getTagLength();
-            if ((update.getKind() == UpdateBatch.Kind.ADD || update.getKind() == UpdateBatch.Kind.CLEAR)
-                    && !TagNameUsage.isStored(batch, offset, length)
+            boolean createsTag = update.getKind() == UpdateBatch.Kind.ADD || update.getKind() == UpdateBatch.Kind.CLEAR;
+            long nameBytes = createsTag ? cost.getByteCount(batch, offset, length) : 0;
+            if (nameBytes > 0
                     && nameChecksums.put(Checksums.computeCrc32c(ByteBuffer.wrap(batch, offset, length)), Boolean.TRUE)
                             == null) {
-                byteCount += (long) copyCount * (TagNameUsage.OVERHEAD_BYTES + length);
+                byteCount += nameBytes;
             }
         }
         return byteCount;
@@ -134,8 +180,10 @@ final class TagBudget {
     void updateUsage(Environment environment, List<RangeVersion> versions) {
         long unsharedBytes = 0;
         long dropCount = 0;
+        referenceBytes = 0;
         for (RangeVersion version : versions) {
             unsharedBytes += TagNameUsage.getMaxBytes(version);
+            referenceBytes += TagNameUsage.getReferenceBytes(version);
             dropCount += TagNameUsage.getDropCount(version);
         }
         long createdBytes = TagNameUsage.getCreatedBytes();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer takes at least 2 s. The leader's log keeps 1 MiB for lagging members, and 2.7 MiB for a transfer. */
 class RebuildUnderLoadTest extends AdmissionFixture {
@@ -28,15 +29,55 @@ class RebuildUnderLoadTest extends AdmissionFixture {
     @Test
     void updatesResumeWhenTheRebuiltNodeFails() {
         startRebuild();
-        for (int step = 0; step < 400 && refusalCount == 0; step++) {
-            sendUpdate();
-        }
+        sendUpdatesUntilRefused();
         assertThat(refusalCount).isPositive();
 
         stopNode("n3");
         simulation.runFor(Duration.ofMillis(1500));
 
         assertThat(proposeOnce(createLargeUpdate(0, 100_000))).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void smallUpdatesContinueWhileLargeOnesAreRefused() {
+        startRebuild();
+        sendUpdatesUntilRefused();
+        assertThat(refusalCount).isPositive();
+
+        assertThat(proposeOnce(createLargeUpdate(0, 1))).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void memberThatFallsBehindAgainDelaysNoFurtherUpdates() {
+        startRebuild();
+        sendUpdatesUntilInSync(Duration.ofSeconds(20));
+        assertThat(refusalCount).isPositive();
+        simulation.runFor(Duration.ofSeconds(2));
+        refusalCount = 0;
+        transferIds.clear();
+
+        simulation.getNetwork().setInterceptor((_, _, _) -> 0);
+        startRebuild();
+        sendUpdatesUntilRefused();
+
+        assertThat(refusalCount).isZero();
+        assertThat(transferIds).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void slowMemberDelaysNoUpdateOfAHealthyMajority() {
+        startRebuild();
+
+        sendUpdatesUntilRefused();
+
+        assertThat(refusalCount).isZero();
+    }
+
+    private void sendUpdatesUntilRefused() {
+        for (int step = 0; step < 400 && refusalCount == 0; step++) {
+            sendUpdate();
+        }
     }
 
     private void startRebuild() {

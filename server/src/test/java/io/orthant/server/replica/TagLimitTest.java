@@ -6,9 +6,13 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.transport.Transport;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -64,6 +68,58 @@ class TagLimitTest extends AdmissionFixture {
     }
 
     @Test
+    void refusesSplitsAndFurtherTagsOfARangeAtTheReferenceLimitOfAFollower() {
+        split(10);
+        addUsers(10, 1);
+        assertThat(addTags("t:", 0, 1_000)).isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        // Space for 900 references. Filling the real limit takes half a minute.
+        LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 4_500, Long.MAX_VALUE);
+        processes.get("n3").getTransport().send("n1", Transport.Lane.INTERACTIVE, report);
+
+        assertThat(proposeSplit(5)).isEqualTo(Outcome.BUSY);
+        assertThat(addTags("t:", 0, 1_000)).isEqualTo(Outcome.DONE);
+        assertThat(awaitOutcome(startOperation("n1", 10, createUpdate(Kind.ADD, "t:", 0, 1_000, 10 * CHUNK_SIZE))))
+                .isEqualTo(Outcome.TAG_LIMIT);
+        assertThat(awaitOutcome(startOperation("n1", 10, createUpdate(Kind.ADD, "t:", 0, 800, 10 * CHUNK_SIZE))))
+                .isEqualTo(Outcome.DONE);
+
+        // The report expires.
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(proposeSplit(5)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void chargesTheReferencesOfEachRangeAlthoughTheyAreShared() {
+        assertThat(addTags("t:", 0, 10_000)).isEqualTo(Outcome.DONE);
+        RangeVersion version = hosts.get("n1").findReplica(0).getView().data();
+        TagBudget budget = new TagBudget(96 << 20);
+
+        budget.updateUsage(processes.get("n1").getEnvironment(), Collections.nCopies(200, version));
+
+        // Each range also has the tag of known users.
+        assertThat(budget.getFreeReferenceBytes()).isEqualTo((16 << 20) - 200 * 10_001 * 5);
+        assertThat(budget.isHalfFull()).isTrue();
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void restoreLoadsTagsUpToThreeTimesTheLimit() {
+        assertThat(proposeOnce(new Operation.Restore(1, new RestoreStep.Claim())))
+                .isEqualTo(Outcome.DONE);
+        assertThat(proposeOnce(new Operation.Restore(1, new RestoreStep.Close(7))))
+                .isEqualTo(Outcome.DONE);
+
+        int tagCount = 0;
+        while (tagCount < 150_000 && loadTags(tagCount, 9_000) == Outcome.DONE) {
+            tagCount += 9_000;
+        }
+
+        assertThat(tagCount).isEqualTo(117_000);
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void concurrentLeadersKeepAFollowerWithinItsLimit() {
         split(1);
@@ -87,6 +143,19 @@ class TagLimitTest extends AdmissionFixture {
                         .count())
                 .as("tags on n3")
                 .isLessThan(41_000);
+    }
+
+    private Outcome proposeSplit(long chunkIndex) {
+        simulation.runFor(Duration.ofMillis(300));
+        CompletableFuture<Outcome> result = new CompletableFuture<>();
+        hosts.get("n1").findReplica(0).proposeSplit(chunkIndex * CHUNK_SIZE, result::complete);
+        return awaitOutcome(result);
+    }
+
+    private Outcome loadTags(int firstIndex, int tagCount) {
+        simulation.runFor(Duration.ofSeconds(2));
+        byte[] batch = createUpdate(Kind.ADD, "restored:", firstIndex, tagCount).findBatch();
+        return proposeOnce(new Operation.Restore(1, new RestoreStep.Load(batch)));
     }
 
     private Outcome stageOperation(long operationId, TagOperation operation) {

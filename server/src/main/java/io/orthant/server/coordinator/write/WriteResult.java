@@ -90,7 +90,8 @@ public record WriteResult(long count, boolean hasAcknowledgedPart, List<Failure>
             return new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "too many tags: their names may take a sixth of a node's heap, at " + TagNameUsage.OVERHEAD_BYTES
-                            + " bytes each plus their length; drop tags, write only to existing ones, or raise the heap."
+                            + " bytes each plus their length, and another sixth at " + TagNameUsage.REFERENCE_BYTES
+                            + " bytes per tag and range; drop tags, write only to existing ones, or raise the heap."
                             + " Refused for IDs " + location,
                     failedRanges);
         }
