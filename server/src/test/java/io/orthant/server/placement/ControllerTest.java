@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
     private static PlacementCluster foundWithRanges(long seed, int nodeCount, int zoneCount, int rangeCount) {
@@ -225,9 +226,10 @@ class ControllerTest {
         cluster.waitUntil(() -> countReplicas(cluster.listRanges()).getOrDefault("n0", 0L) >= 5);
     }
 
-    @Test
-    void hotTailSplitsWithinSecondsAndThenNoFurther() {
-        PlacementCluster cluster = PlacementCluster.found(6, 5, 0);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void hotTailSplitsWithinSecondsAndThenNoFurther(int seed) {
+        PlacementCluster cluster = PlacementCluster.found(seed, 5, 0);
         SplittableRandom random = new SplittableRandom(6);
         IntConsumer writeFor = seconds -> {
             for (int i = 0; i < 20 * seconds; i++) {
@@ -243,9 +245,11 @@ class ControllerTest {
 
         List<RangeInfo> ranges = cluster.listRanges();
         assertThat(ranges).hasSizeBetween(4, 8);
+        // The ranges are equally large, and docs/operations.md lets a node have 1.25 times the mean.
+        double meanCount = 3.0 * ranges.size() / 5;
         assertThat(countReplicas(ranges).values())
                 .hasSize(5)
-                .allMatch(count -> count <= Math.ceilDiv(3 * ranges.size(), 5));
+                .allMatch(count -> count >= Math.floor(meanCount) && count <= 1.25 * meanCount);
         List<Set<String>> groups = ranges.stream()
                 .map(range -> Set.copyOf(range.getVoterNodeIds()))
                 .distinct()
