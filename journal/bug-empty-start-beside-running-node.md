@@ -26,6 +26,7 @@ continues from its newest log. Telling ranges apart needs evidence per range in 
 
 **Cost.** One more node image in the life of a disk. It shifts the seeded runs, which failed `ControllerTest.hotTailSplitsWithinSecondsAndThenNoFurther`.
 That test depends on its seed: it expects even replica counts, the balancer tolerates 1.25 times the mean, and 7 of the seeds 1 to 12 failed both before and after the change. Logging the image with the next record, without an fsync of its own, did not make it pass, and was not kept.
+The test now runs six seeds, its old one included, against the documented bound, and also has a lower bound.
 
 **Tests.** In `IdentityTest`: `emptyStartsBesideARunningNodeDoNotMarkTheRealDisksAsOld`, and `acknowledgementFromAnEmptyStartMarksTheRealDiskAsOld` for the opposite mistake.
 `emptyStartThatFollowsOneRangeLeavesTheOtherRangesOfTheRealDiskIntact` is expected to fail.

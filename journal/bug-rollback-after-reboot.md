@@ -31,7 +31,8 @@ once a leader with a majority of the others has confirmed it, or in a unanimous 
 - A sole voter that has a learner asks all nodes first: its disk may lack the promotion, and a learner has no vote to object with.
 - `--accept-data-loss` ends a wait only after 3 s. If it acted at once, a rolled-back B could win with C although A is up.
 - Waiting nodes report to all nodes each second, because the node that answers a client may hold no replica of the range.
-- `cluster stop` still deletes the files in `/dev/shm`, which nothing else would. `cluster start` starts all nodes, so their elections are unanimous.
+- `cluster stop` at first still deleted the files in `/dev/shm`, on the guess that `cluster start` always starts all nodes. `ClusterCommandsTest.keepsTheOtherNodesRunningWhenOneCannotRestart` showed
+  that two nodes then wait for a third that cannot start. The files now stay, one page of memory per node until the next reboot.
 
 ## What no fix can reach
 

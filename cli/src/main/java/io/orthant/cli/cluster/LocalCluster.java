@@ -238,18 +238,19 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Stops all nodes, frees their shared memory, and returns how many were running. */
+    /** Stops all nodes, and returns how many were running. Their shared memory stays, so the next start is no reboot. */
     public int stop() {
         Collection<ProcessHandle> processes = findProcesses().values();
         getNodes().forEach(node -> children.release(node.nodeId()));
         NodeProcesses.stop(processes);
-        getNodes().forEach(LocalCluster::deleteSharedMemory);
         return processes.size();
     }
 
+    /** Stops all nodes, and frees their shared memory. */
     @Override
     public void close() {
         stop();
+        getNodes().forEach(LocalCluster::deleteSharedMemory);
     }
 
     private static void deleteSharedMemory(LocalNode node) {

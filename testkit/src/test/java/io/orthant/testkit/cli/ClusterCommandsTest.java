@@ -44,7 +44,7 @@ class ClusterCommandsTest {
     @AfterEach
     void stopCluster() throws IOException {
         if (LocalCluster.exists(directory.resolve(DATA))) {
-            LocalCluster.open(directory.resolve(DATA), List.of()).stop();
+            LocalCluster.open(directory.resolve(DATA), List.of()).close();
         }
     }
 
