@@ -11,7 +11,7 @@ export class TagSaver {
   #tag;
   #producerId = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   #sequence = 0;
-  /** The expression of a replacement that must not apply twice, while its outcome is unknown. @type {string | null} */
+  /** The expression of a save that must not apply twice, while its outcome is unknown. @type {string | null} */
   #repeatableExpression = null;
   #hasUnknownOutcome = false;
 
@@ -38,7 +38,7 @@ export class TagSaver {
    * @returns {Promise<{ count: number, isRepetition: boolean }>}
    */
   async saveTag(expression, ifAbsent) {
-    const isRepetition = !ifAbsent && expression === this.#repeatableExpression;
+    const isRepetition = expression === this.#repeatableExpression;
     if (!isRepetition) {
       this.#sequence++;
       this.#repeatableExpression = null;
@@ -58,9 +58,9 @@ export class TagSaver {
     } catch (error) {
       if (!(error instanceof ApiError && error.isRefusal)) {
         this.#hasUnknownOutcome = true;
-        this.#repeatableExpression = !ifAbsent && mayReadTag(expression, this.#tag) ? expression : null;
-      } else if (error.code === "conflict") {
-        // The sequence is used up.
+        this.#repeatableExpression = mayReadTag(expression, this.#tag) ? expression : null;
+      } else if (error.code === "conflict" && !ifAbsent) {
+        // The sequence is used up. With `ifAbsent`, the tag that exists may be the result of an earlier attempt.
         this.#repeatableExpression = null;
       }
       throw error;

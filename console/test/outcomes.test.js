@@ -45,6 +45,16 @@ test("applies a save that reads its tag by prefix once, and claims no later memb
   assert.match(await pressButton(page, "Replace"), /applied once.* 2,400 users.*later changes/);
 });
 
+test("applies the first save of a tag once if it reads that tag by prefix", async (testContext) => {
+  runOrthant(["save", "segment:a", "churned"]);
+  const { page, saveHandlers } = await openSaveDialog(testContext, "NOT ANY(segment:*)", "segment:rest");
+  saveHandlers.push(loseResponse);
+  assert.match(await pressButton(page, "Save"), UNKNOWN_OUTCOME);
+  await pressButton(page, "Save");
+  assert.match(await pressButton(page, "Replace"), /applied once.* 2,400 users/);
+  assert.equal(runOrthant(["count", "segment:rest"]), "2400");
+});
+
 test("takes only a node's response as the outcome of a save", async (testContext) => {
   const { page, saveHandlers } = await openSaveDialog(testContext, "churned", "");
   for (const [index, handler] of [
