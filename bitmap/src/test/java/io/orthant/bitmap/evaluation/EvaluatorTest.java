@@ -317,6 +317,10 @@ class EvaluatorTest {
         assertThat(page.nextId()).isEqualTo(count < expected.length ? expected[count] : null);
         long maxCount = Math.min(maxIds, expected.length);
         assertThat((long) count).isBetween(page.ids().getByteCount() < maxBytes ? maxCount : 1, maxCount);
+        assertThat(Evaluator.startAudience(plan, range.store.getVersion(), interval)
+                        .finish()
+                        .getCardinality())
+                .isEqualTo(expected.length);
         assertThat(Evaluator.startRowBytes(plan, range.store.getVersion(), interval)
                         .finish())
                 .isEqualTo(range.store
