@@ -76,7 +76,11 @@ final class Candidate implements Role {
         boolean hasIntactMajority = intactCount >= configuration.getQuorumSize()
                 && hasGrants(configuration, replicaId -> !node.isRequiredVoter(replicaId));
         if (hasIntactMajority || (isUnanimous && hasUndamagedQuorum(configuration))) {
-            win(isUnanimous ? grants : Map.of(), FirstEntry.EMPTY);
+            FirstEntry entry =
+                    hasSkippedTerms() ? node.getRecoveryGate().requestFirstEntryAfterTrust() : FirstEntry.EMPTY;
+            if (entry != null && hasQuorum(Objects.requireNonNullElse(entry.configuration(), configuration))) {
+                win(isUnanimous ? grants : Map.of(), entry);
+            }
         } else if (toleratesLosses && hasGrants(configuration, node.getRecoveryGate()::isRemoved)) {
             FirstEntry entry = node.getRecoveryGate().requestFirstEntry();
             if (entry != null
@@ -110,6 +114,16 @@ final class Candidate implements Role {
     private boolean hasGrants(Configuration configuration, IntPredicate isOptional) {
         return configuration.getVoters().stream()
                 .allMatch(voter -> grants.containsKey(voter.replicaId()) || isOptional.test(voter.replicaId()));
+    }
+
+    private boolean hasQuorum(Configuration configuration) {
+        return grants.keySet().stream().filter(configuration::hasVoter).count() >= configuration.getQuorumSize();
+    }
+
+    /** Returns whether some voter has called {@link RaftNode#trustDisk} since the last entry. Its term carries that across restarts. */
+    private boolean hasSkippedTerms() {
+        RaftLog log = node.getLog();
+        return node.getTerm() - log.getTerm(log.getLastIndex()) >= RaftNode.MIN_SKIPPED_TERM_COUNT;
     }
 
     private long countGrants(StateLoss stateLoss) {

@@ -35,4 +35,9 @@ public interface RecoveryGate {
     /** Returns null while the candidate must not lead. The candidate repeats the call at each tick. */
     @Nullable
     FirstEntry requestFirstEntry();
+
+    /** Like {@link #requestFirstEntry}, for the first election after {@link RaftNode#trustDisk}. It must not wait for all members. */
+    default @Nullable FirstEntry requestFirstEntryAfterTrust() {
+        return requestFirstEntry();
+    }
 }

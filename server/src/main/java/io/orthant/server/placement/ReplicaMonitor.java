@@ -46,6 +46,7 @@ final class ReplicaMonitor {
                 if (++sampleCount % SAMPLES_PER_SWEEP == 0) {
                     inviteSilentPeers();
                     removeObsoleteReplicas();
+                    repeatAbandonedSplits();
                 }
             }
         });
@@ -115,6 +116,25 @@ final class ReplicaMonitor {
         }
         nodeIds.remove(environment.nodeId());
         nodeIds.forEach(membership::inviteNode);
+    }
+
+    /**
+     * A node that was missing during a recovery can bring bounds that the range has lost. No route forgets a bound, so the range
+     * splits there from its own data. A route of a higher generation belongs to a newer history instead.
+     */
+    private void repeatAbandonedSplits() {
+        for (LocalReplica replica : List.copyOf(replicas.getReplicas())) {
+            RangeDescriptor local = replica.getDescriptor();
+            if (replica.isLeader() && local.hasAcceptedLoss()) {
+                List<Route> routes = directory.getRoutes().getRoutes(local.interval());
+                if (routes.size() > 1
+                        && routes.stream()
+                                .allMatch(route -> route.descriptor().getGeneration() <= local.getGeneration())) {
+                    replica.proposeSplit(
+                            routes.get(routes.size() / 2).getInterval().firstId(), _ -> {});
+                }
+            }
+        }
     }
 
     private void removeObsoleteReplicas() {

@@ -23,6 +23,11 @@ public record RangeDescriptor(IdInterval interval, Configuration configuration) 
         return interval.isEmpty() ? SYSTEM_RANGE_ID : toRangeId(interval.firstId());
     }
 
+    /** Returns whether this range or an ancestor was reconciled after {@code --accept-data-loss}. */
+    public boolean hasAcceptedLoss() {
+        return getGeneration() >= ReconciliationPlanner.GENERATION_MARGIN;
+    }
+
     public long getGeneration() {
         return configuration.generation();
     }

@@ -34,12 +34,19 @@ final class RangeReconciler {
     /** A survey with a silent node starts anew after this time, so that the other replies stay recent. */
     private static final int SURVEY_EXPIRY_TICKS = 5 * Replica.TICKS_PER_SECOND;
 
+    /** After {@link RaftNode#trustDisk}, a node that is silent for this long counts as missing. */
+    private static final int PARTIAL_SURVEY_TICKS = Replica.TICKS_PER_SECOND;
+
     /** A start of several nodes, or the transfer of a newer log, takes a few seconds and is no error. */
     private static final int REPORT_DELAY_TICKS = 5 * Replica.TICKS_PER_SECOND;
 
     /** A replica that has the votes to lead, and waits at its gate. */
     private static final class Wait {
         final long startTick;
+
+        /** The operator has ended the wait for missing nodes, so the replies of the others suffice. */
+        final boolean isTrusted;
+
         long requestTick;
         long nextSurveyTick;
         long approvalTick;
@@ -54,8 +61,9 @@ final class RangeReconciler {
         @Nullable
         FirstEntry firstEntry;
 
-        Wait(long startTick) {
+        Wait(long startTick, boolean isTrusted) {
             this.startTick = startTick;
+            this.isTrusted = isTrusted;
         }
     }
 
@@ -67,6 +75,7 @@ final class RangeReconciler {
     /** The voters of each candidate whose nodes have answered with a tombstone. No route may show their removal any more. */
     private final Map<Replica, Set<Integer>> deletedReplicaIds = new HashMap<>();
 
+    private Map<Replica, LogSummary> surveyedLogs = Map.of();
     private long tickCount;
     private long surveyTick;
 
@@ -91,11 +100,24 @@ final class RangeReconciler {
 
             @Override
             public @Nullable FirstEntry requestFirstEntry() {
-                Wait wait = waits.computeIfAbsent(replica, _ -> new Wait(tickCount));
-                wait.requestTick = tickCount;
-                return isApproved(replica, wait) ? wait.firstEntry : null;
+                return requestApproval(replica, false);
+            }
+
+            @Override
+            public @Nullable FirstEntry requestFirstEntryAfterTrust() {
+                return requestApproval(replica, true);
             }
         };
+    }
+
+    private @Nullable FirstEntry requestApproval(Replica replica, boolean isTrusted) {
+        Wait wait = waits.get(replica);
+        if (wait == null || wait.isTrusted != isTrusted) {
+            wait = new Wait(tickCount, isTrusted);
+            waits.put(replica, wait);
+        }
+        wait.requestTick = tickCount;
+        return isApproved(replica, wait) ? wait.firstEntry : null;
     }
 
     void recordDeletion(Replica candidate, int replicaId) {
@@ -123,13 +145,20 @@ final class RangeReconciler {
         List<String> silentNodeIds = surveyor.listSilentNodeIds();
         if (waits.isEmpty()) {
             surveyor.cancelSurvey();
+            surveyedLogs = Map.of();
         } else if (silentNodeIds.isEmpty() || tickCount - surveyTick > SURVEY_EXPIRY_TICKS) {
             startSurvey();
+        } else if (tickCount - surveyTick >= PARTIAL_SURVEY_TICKS
+                && waits.entrySet().stream()
+                        .anyMatch(
+                                entry -> entry.getValue().isTrusted && needsSurvey(entry.getKey(), entry.getValue()))) {
+            handleReplies(surveyedLogs, surveyor.getReplies(), false);
+            surveyor.cancelSurvey();
         } else if ((tickCount - surveyTick) % RESEND_TICKS == 0) {
             String cause = "may lack acknowledged writes, and wait for nodes " + silentNodeIds
                     + ", which may hold a newer state of them. Start those nodes, on an empty data directory if"
                     + " their disks are lost, or remove them";
-            waits.values().forEach(wait -> wait.cause = cause);
+            waits.values().stream().filter(wait -> !wait.isTrusted).forEach(wait -> wait.cause = cause);
             surveyor.resendRequests();
         }
     }
@@ -139,20 +168,25 @@ final class RangeReconciler {
                 && tickCount - wait.approvalTick < APPROVAL_EXPIRY_TICKS;
     }
 
+    private boolean needsSurvey(Replica replica, Wait wait) {
+        return tickCount >= wait.nextSurveyTick && !isApproved(replica, wait);
+    }
+
     private void startSurvey() {
         Map<Replica, LogSummary> logs = new LinkedHashMap<>();
         waits.forEach((replica, wait) -> {
-            if (tickCount >= wait.nextSurveyTick && !isApproved(replica, wait)) {
+            if (needsSurvey(replica, wait)) {
                 logs.put(replica, LogSummary.create(replica));
             }
         });
         if (!logs.isEmpty()) {
             surveyTick = tickCount;
-            surveyor.startSurvey(List.copyOf(logs.values()), replies -> handleReplies(logs, replies));
+            surveyedLogs = logs;
+            surveyor.startSurvey(List.copyOf(logs.values()), replies -> handleReplies(logs, replies, true));
         }
     }
 
-    private void handleReplies(Map<Replica, LogSummary> logs, Map<String, RecoveryReply> replies) {
+    private void handleReplies(Map<Replica, LogSummary> logs, Map<String, RecoveryReply> replies, boolean isComplete) {
         OperationEvidence operations = OperationEvidence.merge(
                 replies.values().stream().map(RecoveryReply::operations).toList());
         logs.forEach((replica, log) -> {
@@ -160,7 +194,10 @@ final class RangeReconciler {
             if (wait == null || replica.isClosed() || !getLastEntry(replica).equals(log.lastEntry())) {
                 return;
             }
-            switch (new ReconciliationPlanner(log, replies, operations).createPlan(random)) {
+            if (!isComplete && !wait.isTrusted) {
+                return;
+            }
+            switch (new ReconciliationPlanner(log, replies, operations, wait.isTrusted).createPlan(random)) {
                 case Refusal(String cause) -> {
                     wait.cause = cause;
                     wait.nextSurveyTick = tickCount + Replica.TICKS_PER_SECOND;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares one replica's log with the replies of all nodes, and decides whether and how its range continues from that log. */
 final class ReconciliationPlanner {
     /** The margins cover values that no reply shows: those in delayed messages, or on a node that no member knows. */
-    private static final long GENERATION_MARGIN = 1 << 20;
+    static final long GENERATION_MARGIN = 1 << 20;
 
     private static final int REPLICA_ID_MARGIN = 1 << 10;
 
@@ -41,6 +41,7 @@ final class ReconciliationPlanner {
     private final LogSummary log;
     private final Map<String, RecoveryReply> replies;
     private final OperationEvidence operations;
+    private final boolean isTrusted;
 
     /** The routes and the replicas' descriptors of this range, and of the ranges that were split from it. */
     private final List<KnownRange> knownRanges = new ArrayList<>();
@@ -49,8 +50,13 @@ final class ReconciliationPlanner {
     private final NavigableSet<Long> lostBounds = new TreeSet<>();
     private final Set<Long> preservedRangeIds = new TreeSet<>();
 
-    /** @param operations the evidence of all {@code replies} */
-    ReconciliationPlanner(LogSummary log, Map<String, RecoveryReply> replies, OperationEvidence operations) {
+    /**
+     * @param operations the evidence of all {@code replies}
+     * @param isTrusted the operator has vouched for a disk, and {@code replies} may lack nodes
+     */
+    ReconciliationPlanner(
+            LogSummary log, Map<String, RecoveryReply> replies, OperationEvidence operations, boolean isTrusted) {
+        this.isTrusted = isTrusted;
         this.log = log;
         this.replies = replies;
         this.operations = operations;
@@ -72,6 +78,16 @@ final class ReconciliationPlanner {
             addBound(range.descriptor().interval().firstId());
             addBound(range.descriptor().interval().lastId() + 1);
         }
+        // The bounds of an abandoned right half stay, since no route forgets one. Its data is older than this log's.
+        replicas.removeIf(replica -> getRangeId(replica) != log.getRangeId()
+                && isAbandoned(
+                        replica.range().descriptor().getGeneration(),
+                        log.configuration().generation()));
+    }
+
+    /** A right half has a higher generation than any log that lacks its split, unless that log was reconciled without it. */
+    private static boolean isAbandoned(long rightHalfGeneration, long parentGeneration) {
+        return parentGeneration - rightHalfGeneration > GENERATION_MARGIN / 2;
     }
 
     Plan createPlan(RandomGenerator random) {
@@ -86,9 +102,14 @@ final class ReconciliationPlanner {
                 return new Refusal("wait for the newer log on node " + reply.getKey());
             }
         }
+        // A node of an earlier release sends no reply, and cannot apply the command.
+        if (isTrusted && countRepliesOfVoters() < log.configuration().getQuorumSize()) {
+            return new Refusal(
+                    "wait for a majority of their nodes to answer, which nodes of an earlier release do not");
+        }
         boolean acceptsDataLoss = isAcceptedBy(log.configuration()) || isAcceptedBy(newest);
-        String loss = acceptsDataLoss ? null : findLoss(newest);
-        if (loss != null) {
+        String loss = findLoss(newest);
+        if (loss != null && !acceptsDataLoss) {
             return new Refusal("lack " + loss + " that other nodes know of, so they have lost acknowledged writes."
                     + " Restore a backup, or restart one of their nodes with --accept-data-loss");
         }
@@ -96,9 +117,12 @@ final class ReconciliationPlanner {
             return new Refusal("wait for the deletion of a removed replica inside their bounds");
         }
         long knownTerm = knownRanges.stream().mapToLong(KnownRange::term).max().orElse(0);
+        // A trusted disk is usually intact, so it keeps its staged replaces. For the system range, the flag only adds a
+        // margin.
+        boolean assumesLoss = isTrusted ? loss != null || log.interval().isEmpty() : acceptsDataLoss;
         return new Approval(
-                acceptsDataLoss ? createConfiguration(newest) : null,
-                createCommand(acceptsDataLoss, random),
+                acceptsDataLoss || isTrusted ? createConfiguration(newest) : null,
+                createCommand(assumesLoss, random),
                 knownTerm);
     }
 
@@ -120,6 +144,13 @@ final class ReconciliationPlanner {
                 .map(RangeDescriptor::configuration)
                 .max(Comparator.comparingLong(Configuration::generation))
                 .orElse(log.configuration());
+    }
+
+    private long countRepliesOfVoters() {
+        return log.configuration().getVoters().stream()
+                .map(Member::nodeId)
+                .filter(replies::containsKey)
+                .count();
     }
 
     private boolean hasTombstone(Member member) {

@@ -87,6 +87,11 @@ final class RecoverySurveyor {
                         .toList();
     }
 
+    /** Returns the replies that the running survey has so far, by node ID. */
+    Map<String, RecoveryReply> getReplies() {
+        return survey == null ? Map.of() : survey.replies;
+    }
+
     void resendRequests() {
         listSilentNodeIds().forEach(this::sendRequest);
     }

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.RecoveryMessages.LogPosition;
@@ -73,10 +74,19 @@ final class RemovalChecker {
         if (replica != null && replica.getDescriptor().configuration().hasRemoved(query.replicaId())) {
             host.getTransport().send(senderNodeId, Transport.Lane.REPLICATION, createRemoval(replica));
         } else if (replica == null
-                || replica.getAppliedIndex() == replica.getRaft().getCommitIndex()) {
+                ? !isRemovedFromParent(query)
+                : replica.getAppliedIndex() == replica.getRaft().getCommitIndex()) {
             RemovalUnknown reply = new RemovalUnknown(query.rangeId(), query.replicaId());
             host.getTransport().send(senderNodeId, Transport.Lane.REPLICATION, reply);
         }
+    }
+
+    /** Such a right half stems from an abandoned history. The parent repeats the split, and the new half then answers. */
+    private boolean isRemovedFromParent(RemovalQuery query) {
+        LocalReplica parent = query.rangeId() == RangeDescriptor.SYSTEM_RANGE_ID
+                ? null
+                : host.findReplicaContaining(query.rangeId() << IdInterval.CHUNK_BITS);
+        return parent != null && parent.getDescriptor().configuration().hasRemoved(query.replicaId());
     }
 
     /** If all members have lost the removal, their recovery waits for this replica to go. Nothing proves its files redundant. */

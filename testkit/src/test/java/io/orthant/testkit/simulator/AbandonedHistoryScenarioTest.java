@@ -39,13 +39,11 @@ class AbandonedHistoryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail
     void returningRightHalfKeepsLaterWrites() {
         assertLaterWritesSurviveALostSplit(false);
     }
 
     @Test
-    @ExpectedToFail
     void rightHalfThatReturnsWithTheOptionKeepsLaterWrites() {
         assertLaterWritesSurviveALostSplit(true);
     }
@@ -68,7 +66,6 @@ class AbandonedHistoryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail
     void returningNodeKeepsLaterMetadata() {
         rollBackSecondNode(() -> IntStream.range(0, 20).forEach(index -> putMetadata("lost-" + index)));
         acceptRollback();
@@ -83,7 +80,6 @@ class AbandonedHistoryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail
     void returningReplicaAnswersNoReadFromItsHistory() {
         rollBackSecondNode(() -> IntStream.range(0, 50).forEach(_ -> addUsers(1)));
         acceptRollback();
@@ -106,7 +102,6 @@ class AbandonedHistoryScenarioTest {
     }
 
     @Test
-    @ExpectedToFail
     void replacedNodeServesNoLostRightHalf() {
         addUsers(RIGHT_ID + 1);
         rollBackSecondNode(() -> {
