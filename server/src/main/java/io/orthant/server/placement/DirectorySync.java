@@ -10,6 +10,7 @@ import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.PlacementMessages.ReportReply;
 import io.orthant.server.placement.PlacementMessages.RouteRequest;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -166,12 +167,20 @@ final class DirectorySync {
         if (membership.hasJoined()) {
             unansweredPeriodCount++;
             sendReport();
+            sendAbandonedBounds();
             if (!isControllerReachable()) {
                 pullFromPeer();
             }
             if (unansweredPeriodCount % PERIODS_PER_SEED_EXCHANGE == 0) {
                 exchangeWithSeeds();
             }
+        }
+    }
+
+    /** This node's requests for such a range fail until its leader has learned the bounds and split there. */
+    private void sendAbandonedBounds() {
+        for (RangeDescriptor descriptor : directory.getRoutes().listRangesLackingBounds()) {
+            descriptor.configuration().members().forEach(member -> sendRoutes(member.nodeId(), descriptor.interval()));
         }
     }
 

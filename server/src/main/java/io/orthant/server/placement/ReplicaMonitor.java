@@ -120,19 +120,14 @@ final class ReplicaMonitor {
 
     /**
      * A node that was missing during a recovery can bring bounds that the range has lost. No route forgets a bound, so the range
-     * splits there from its own data. A route of a higher generation belongs to a newer history instead.
+     * splits there from its own data.
      */
     private void repeatAbandonedSplits() {
         for (LocalReplica replica : List.copyOf(replicas.getReplicas())) {
             RangeDescriptor local = replica.getDescriptor();
-            if (replica.isLeader() && local.hasAcceptedLoss()) {
+            if (replica.isLeader() && directory.getRoutes().lacksKnownBound(local)) {
                 List<Route> routes = directory.getRoutes().getRoutes(local.interval());
-                if (routes.size() > 1
-                        && routes.stream()
-                                .allMatch(route -> route.descriptor().getGeneration() <= local.getGeneration())) {
-                    replica.proposeSplit(
-                            routes.get(routes.size() / 2).getInterval().firstId(), _ -> {});
-                }
+                replica.proposeSplit(routes.get(routes.size() / 2).getInterval().firstId(), _ -> {});
             }
         }
     }

@@ -5,19 +5,23 @@ import static io.orthant.testkit.simulator.Scenario.RIGHT_RANGE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -84,8 +88,9 @@ class AbandonedHistoryScenarioTest {
         rollBackSecondNode(() -> IntStream.range(0, 50).forEach(_ -> addUsers(1)));
         acceptRollback();
         addUsers(2);
+        assertThat(awaitResult(listUsers("n2"))).containsExactly(2);
 
-        // No append reveals the conflict.
+        // No append reveals the conflict, so reads may fail.
         simulation
                 .getNetwork()
                 .setRewriter((_, receiverNodeId, message) -> receiverNodeId.equals("n1")
@@ -95,10 +100,14 @@ class AbandonedHistoryScenarioTest {
                         : message);
         cluster.getNode("n1").start();
         simulation.runFor(Duration.ofSeconds(3));
-        for (int index = 0; index < 10; index++) {
-            MEMBER_NODE_IDS.forEach(
-                    nodeId -> assertThat(awaitResult(listUsers(nodeId))).containsExactly(2));
+        List<List<Long>> answers = new ArrayList<>();
+        for (int index = 0; index < 9; index++) {
+            awaitResult(listUsers(MEMBER_NODE_IDS.get(index % 3))
+                    .thenAccept(userIds ->
+                            answers.add(LongStream.of(userIds).boxed().toList()))
+                    .exceptionally(_ -> null));
         }
+        assertThat(answers).isSubsetOf(List.of(List.of(2L)));
     }
 
     @Test
@@ -121,7 +130,25 @@ class AbandonedHistoryScenarioTest {
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(awaitResult(listUsers("n1"))).containsExactly(RIGHT_ID + 1, RIGHT_ID + 2);
         awaitResult(getCore("n1").getWrites().update(createAddition(RIGHT_ID + 3), OPTIONS));
-        assertThat(cluster.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNotNull();
+        assertThat(cluster.getNode("n1").getReplicas()).hasSize(10);
+
+        cluster.getNode("n1").restart(true);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNull();
+    }
+
+    @Test
+    void operatorsStepKeepsARunningReplaceIfTheDisksAreIntact() {
+        addUsers(1);
+        TagReplacement replacement =
+                awaitResult(getCore("n3").getTagOperations().beginReplacement(TagSet.ofName("a"), OPTIONS));
+        awaitResult(replacement.addMembers(createAddition(2)));
+        cluster.getNode("n1").getMachine().killProcess();
+        cluster.getNode("n2").getMachine().cutPower();
+        acceptRollback();
+
+        awaitResult(replacement.commit());
+        assertThat(awaitResult(listUsers("n2"))).containsExactly(2);
     }
 
     @Test
