@@ -38,7 +38,8 @@ before that commit leads to the same election again.
 
 ## The protocol
 
-1. An election passes the `RecoveryGate` unless it has a majority of intact voters, or one intact voter of two.
+1. An election passes the `RecoveryGate` unless it has a majority of intact voters, or one intact voter of two. The first election after the operator has vouched for a disk
+   [passes it too](bug-abandoned-history.md), with the nodes that answer.
 2. The candidate's node asks **every** node for its replicas, tombstones, routes, metadata and evidence of operations. The range's own members do
    not suffice, since an old log does not name the nodes that hold its successors. Replies add the nodes that they know.
 3. A replica with a newer applied entry wins. It sends its state, because it may be a learner.
