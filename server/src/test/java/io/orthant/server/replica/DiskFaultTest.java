@@ -198,6 +198,8 @@ class DiskFaultTest extends ReplicaHostFixture {
         copyDiskAndWriteWithoutThirdReplica(Duration.ZERO);
         stopNode("n4");
         restartNode("n2");
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(getStateLoss("n2")).isEqualTo(StateLoss.UNVERIFIED);
         assertRangeWaitsForFormerLeader();
     }
 

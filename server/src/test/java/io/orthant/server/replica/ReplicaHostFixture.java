@@ -138,7 +138,7 @@ abstract class ReplicaHostFixture {
 
     /** Unlike {@link #stopNode}, this keeps the machine's memory. */
     void killNode(String nodeId) {
-        machines.get(nodeId).killProcess();
+        machines.get(nodeId).killProcessAndLoseUnsyncedWrites();
         hosts.remove(nodeId);
     }
 
