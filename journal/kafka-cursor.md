@@ -22,7 +22,7 @@ None of the rejected ones was built.
 
 ## Design
 
-The cursor holds the acknowledged position with its leader epoch, the partition count, and a claim: the last offset, checksum and time of the request that
+The cursor holds the acknowledged position with its leader epoch, the partition count, a fingerprint of the last record, and a claim: the last offset, checksum and time of the request that
 may be in flight. A consumer sends a request only after its claim is stored. Whoever finds a claim reads through its last offset, compares the checksum, and
 sends the same request. A consumer that loses the compare-and-set starts again from the stored cursor. An idle consumer removes its claim.
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +105,13 @@ public final class KafkaIngest {
     private final Admin admin;
     private final TopicBinding topics;
     private final OffsetCommitter committer;
+    private final GrowthBarriers barriers;
+    private final FingerprintReader fingerprints;
+    private final Metric closedConnectionCount;
+
+    /** The value of {@link #closedConnectionCount} before each partition's log was last compared. */
+    private final Map<TopicPartition, Object> verifiedConnectionCounts = new HashMap<>();
+
     private final @Nullable DeadLetterFile deadLetters;
     private volatile boolean isStopRequested;
     private boolean hasAssignment;
@@ -154,7 +163,13 @@ public final class KafkaIngest {
             admin.close();
             throw translateFailure(e);
         }
-        resolver = new StartResolver(settings, admin, binding, topics);
+        fingerprints = new FingerprintReader(properties);
+        closedConnectionCount = consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("connection-close-total"))
+                .findAny()
+                .orElseThrow();
+        resolver = new StartResolver(settings, admin, binding, topics, fingerprints);
+        barriers = new GrowthBarriers(admin, consumer, topics);
         committer = new OffsetCommitter(consumer, binding, topics, writers);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
     }
@@ -167,6 +182,7 @@ public final class KafkaIngest {
     public long ingestRecords() throws IOException {
         try (deadLetters;
                 admin;
+                fingerprints;
                 consumer) {
             consumer.subscribe(settings.topics(), new RebalanceListener());
             long pairCount = runLoop();
@@ -214,7 +230,7 @@ public final class KafkaIngest {
             // Paused partitions deliver nothing, while polling keeps this consumer in its group during an outage.
             long backlogLimit = isDraining ? 0 : Math.max(1, MAX_BACKLOG_PAIRS / Math.max(1, writers.size()));
             writers.forEach((partition, writer) -> {
-                if (writer.getBacklogWeight() >= backlogLimit) {
+                if (writer.getBacklogWeight() >= backlogLimit || barriers.isBlocked(partition)) {
                     consumer.pause(List.of(partition));
                 } else {
                     consumer.resume(List.of(partition));
@@ -226,6 +242,7 @@ public final class KafkaIngest {
                 syncDeadLetters();
             }
             finishLoading();
+            fingerprints.close();
             writers.forEach(this::checkPartition);
             isIdle = loads.isEmpty() || isDraining;
             List<TopicPartition> supersededPartitions = new ArrayList<>();
@@ -244,6 +261,7 @@ public final class KafkaIngest {
             binding.checkCluster();
             topics.checkCleanupPolicies();
             committer.advanceCommits();
+            barriers.releaseReachedBarriers();
         }
     }
 
@@ -258,8 +276,7 @@ public final class KafkaIngest {
     private IOException createMissingRecordsError(OffsetOutOfRangeException cause) {
         topics.checkTopics();
         String remedy = cause instanceof LogTruncationException truncation
-                ? "its log was truncated, so use a new --group that has the offsets of this one, except for "
-                        + truncation.divergentOffsets()
+                ? describeTruncationRemedy(truncation)
                 : "to continue anyway, use a new --group that has the offsets of this one, except for the first records"
                         + " that are not applied in those partitions";
         return new IOException(
@@ -268,10 +285,28 @@ public final class KafkaIngest {
                 cause);
     }
 
+    /** Kafka reports no divergent offset for a leader epoch that it does not know, as after a restore. */
+    private static String describeTruncationRemedy(LogTruncationException truncation) {
+        return truncation.divergentOffsets().keySet().containsAll(truncation.partitions())
+                ? "its log was truncated, so use a new --group that has the offsets of this one, except for "
+                        + truncation.divergentOffsets()
+                : "it was restored or its log was truncated, so use a new --group that starts, in each partition, no"
+                        + " later than the first record that was written after that";
+    }
+
     private void addRecords(ConsumerRecords<byte[], byte[]> records) {
+        Set<TopicPartition> rewoundPartitions = new HashSet<>();
         for (TopicPartition partition : records.partitions()) {
             PartitionWriter writer = Objects.requireNonNull(writers.get(partition));
+            verifyLogAfterDisconnect(partition, writer);
             for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+                if (!writer.isInherited(record.offset()) && !barriers.admitRecord(partition, record.timestamp())) {
+                    OffsetAndMetadata position = new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
+                    writer.skipTo(position);
+                    consumer.seek(partition, position);
+                    rewoundPartitions.add(partition);
+                    break;
+                }
                 Update update = null;
                 try {
                     update = UpdateRecords.decodeUpdate(record.value(), idScheme);
@@ -289,10 +324,18 @@ public final class KafkaIngest {
         if (recordError == null) {
             records.nextOffsets().forEach((partition, position) -> {
                 PartitionWriter writer = writers.get(partition);
-                if (writer != null) {
+                if (writer != null && !rewoundPartitions.contains(partition)) {
                     writer.skipTo(position);
                 }
             });
+        }
+    }
+
+    /** A broker can return from a restore with the same leader epoch and group members, so only the disconnect shows it. */
+    private void verifyLogAfterDisconnect(TopicPartition partition, PartitionWriter writer) {
+        Object count = closedConnectionCount.metricValue();
+        if (!count.equals(verifiedConnectionCounts.put(partition, count))) {
+            resolver.requireSameRecord(partition, writer.getLastReadRecord());
         }
     }
 
@@ -371,6 +414,7 @@ public final class KafkaIngest {
         consumer.pause(partitions);
         for (TopicPartition partition : partitions) {
             writers.remove(partition);
+            barriers.unblockPartition(partition);
             // A poll fails for a partition without a position, even if it is paused.
             consumer.seek(partition, 0);
             String producerId = "kafka/" + settings.groupId() + "/" + topics.getTopicId(partition.topic()) + "/"
@@ -387,6 +431,7 @@ public final class KafkaIngest {
             return;
         }
         loads.forEach((partition, load) -> {
+            verifiedConnectionCounts.put(partition, closedConnectionCount.metricValue());
             StartResolver.Start start = resolver.resolveStart(partition, load.commit(), load.handle());
             consumer.seek(partition, start.cursor().toPosition());
             writers.put(

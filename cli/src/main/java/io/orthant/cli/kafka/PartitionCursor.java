@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch that of the record before {@code offset}, by which Kafka detects a truncated log
  * @param partitionCount that of the topic when these records were read
  * @param claim the request that starts at {@code offset}, if one may have been sent
+ * @param lastRecord the last one before {@code offset}, if known; a restored Kafka reuses leader epochs, but not this
  */
 record PartitionCursor(
         long firstOffset,
         long offset,
         @Nullable Integer leaderEpoch,
         int partitionCount,
-        @Nullable Claim claim) {
+        @Nullable Claim claim,
+        @Nullable RecordFingerprint lastRecord) {
     /** @param checksum of the offsets and values of the request's records */
     record Claim(long lastOffset, long checksum, long wallClockMillis) {}
 

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -58,6 +57,7 @@ final class PartitionWriter {
             OffsetAndMetadata nextPosition,
             @Nullable Update update,
             long checksum,
+            @Nullable RecordFingerprint fingerprint,
             @Nullable ConsumerRecord<byte[], byte[]> largeRecord) {
         int getWeight() {
             return update == null ? 1 : Math.max(1, update.getUserCount());
@@ -70,6 +70,7 @@ final class PartitionWriter {
             long lastOffset,
             OffsetAndMetadata nextPosition,
             long checksum,
+            @Nullable RecordFingerprint lastRecord,
             @Nullable ConsumerRecord<byte[], byte[]> largeRecord) {}
 
     private final String partitionName;
@@ -88,6 +89,7 @@ final class PartitionWriter {
     private @Nullable RetriedCall<Long> response;
     private List<Long> committedLastOffsets = List.of();
     private OffsetAndMetadata acknowledgedPosition;
+    private @Nullable RecordFingerprint lastAcknowledgedRecord;
 
     /** The bounds of the unacknowledged requests of this and earlier consumers. */
     private final NavigableSet<Long> requestLastOffsets;
@@ -95,6 +97,7 @@ final class PartitionWriter {
     /** The last offset that an earlier consumer may have sent, or -1. */
     private final long inheritedLastOffset;
 
+    private @Nullable RecordFingerprint lastReadRecord;
     private long readOffset;
     private long preparedLastOffset;
     private int partitionCount;
@@ -120,6 +123,8 @@ final class PartitionWriter {
         inheritedClaim = start.cursor().claim();
         partitionCount = start.cursor().partitionCount();
         acknowledgedPosition = start.cursor().toPosition();
+        lastAcknowledgedRecord = start.cursor().lastRecord();
+        lastReadRecord = lastAcknowledgedRecord;
         readOffset = acknowledgedPosition.offset();
         preparedLastOffset = readOffset - 1;
         requestLastOffsets = new TreeSet<>(start.requestLastOffsets());
@@ -128,13 +133,14 @@ final class PartitionWriter {
     }
 
     void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable Update update) {
-        CRC32C crc = new CRC32C();
-        crc.update(Objects.requireNonNullElse(record.value(), new byte[0]));
+        RecordFingerprint fingerprint = RecordFingerprint.of(record);
+        lastReadRecord = fingerprint;
         addEntry(new Entry(
                 record.offset(),
                 new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""),
                 update,
-                (record.offset() + 1) << Integer.SIZE | crc.getValue(),
+                (record.offset() + 1) << Integer.SIZE | fingerprint.valueChecksum(),
+                fingerprint,
                 update != null && update.getUserCount() > MAX_REQUEST_PAIRS ? record : null));
     }
 
@@ -144,7 +150,7 @@ final class PartitionWriter {
      */
     void skipTo(OffsetAndMetadata position) {
         if (position.offset() > readOffset) {
-            addEntry(new Entry(position.offset() - 1, position, null, 0, null));
+            addEntry(new Entry(position.offset() - 1, position, null, 0, null, null));
         }
     }
 
@@ -166,6 +172,11 @@ final class PartitionWriter {
     boolean isAwaitingReplay() {
         Long bound = requestLastOffsets.higher(preparedLastOffset);
         return bound != null && bound >= readOffset;
+    }
+
+    /** Returns whether an earlier consumer may have sent the record at {@code offset}. */
+    boolean isInherited(long offset) {
+        return offset <= inheritedLastOffset;
     }
 
     /** Throws if the log has ended for some seconds before a record that an earlier consumer has read. */
@@ -192,6 +203,11 @@ final class PartitionWriter {
 
     OffsetAndMetadata getAcknowledgedPosition() {
         return acknowledgedPosition;
+    }
+
+    @Nullable
+    RecordFingerprint getLastReadRecord() {
+        return lastReadRecord;
     }
 
     String getTagPrefix() {
@@ -264,7 +280,8 @@ final class PartitionWriter {
                 acknowledgedPosition.offset(),
                 acknowledgedPosition.leaderEpoch().orElse(null),
                 partitionCount,
-                claim);
+                claim,
+                lastAcknowledgedRecord);
     }
 
     private void startRequest(Request request) {
@@ -314,6 +331,9 @@ final class PartitionWriter {
     private void acknowledgeRequest() {
         Request request = requests.removeFirst();
         acknowledgedPosition = request.nextPosition();
+        if (request.lastRecord() != null) {
+            lastAcknowledgedRecord = request.lastRecord();
+        }
         requestLastOffsets.headSet(request.lastOffset(), true).clear();
         response = null;
     }
@@ -369,6 +389,7 @@ final class PartitionWriter {
         int weight = 0;
         long checksum = 0;
         Entry last = null;
+        RecordFingerprint lastRecord = null;
         while (!backlog.isEmpty()
                 && (bound != null
                         ? backlog.getFirst().offset() <= bound
@@ -377,6 +398,7 @@ final class PartitionWriter {
             weight += last.getWeight();
             if (last.checksum() != 0) {
                 checksum = (checksum + last.checksum()) * CHECKSUM_MULTIPLIER;
+                lastRecord = last.fingerprint();
             }
             if (last.update() != null) {
                 updates.add(last.update());
@@ -398,6 +420,7 @@ final class PartitionWriter {
                 preparedLastOffset,
                 last == null ? previousPosition : last.nextPosition(),
                 checksum,
+                lastRecord,
                 last == null || updates.size() > 1 ? null : last.largeRecord()));
         requestLastOffsets.add(preparedLastOffset);
         backlogWeight -= weight;

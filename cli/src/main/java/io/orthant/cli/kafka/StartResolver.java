@@ -22,6 +22,9 @@ final class StartResolver {
     /** Older records were probably applied before, by another group or by a release without cursors. */
     private static final Duration MAX_FIRST_RECORD_AGE = Duration.ofDays(1);
 
+    /** Transaction markers take offsets too, so the last record can lie some offsets before a position. */
+    private static final int FINGERPRINT_SEARCH_OFFSET_COUNT = 100;
+
     /**
      * @param cursor the state to start from, which the cluster may not have stored yet
      * @param requestLastOffsets the bounds of the requests that earlier consumers may have sent
@@ -33,8 +36,15 @@ final class StartResolver {
     private final Admin admin;
     private final ClusterBinding cluster;
     private final TopicBinding topics;
+    private final FingerprintReader fingerprints;
 
-    StartResolver(KafkaIngest.Settings settings, Admin admin, ClusterBinding cluster, TopicBinding topics) {
+    StartResolver(
+            KafkaIngest.Settings settings,
+            Admin admin,
+            ClusterBinding cluster,
+            TopicBinding topics,
+            FingerprintReader fingerprints) {
+        this.fingerprints = fingerprints;
         this.settings = settings;
         this.admin = admin;
         this.cluster = cluster;
@@ -46,13 +56,19 @@ final class StartResolver {
         PartitionCursor cursor = handle.getCursor();
         if (commit == null || !belongsToTopic(partition, metadata)) {
             long offset = findStartOffset(partition, cursor);
-            return cursor != null && offset == cursor.offset()
-                    ? startAtCursor(cursor, List.of())
-                    : startAhead(partition, new OffsetAndMetadata(offset), offset, List.of(), cursor, false);
+            if (cursor != null && offset == cursor.offset()) {
+                requireSameRecord(partition, cursor.lastRecord());
+                return startAtCursor(cursor, List.of());
+            }
+            return startAhead(partition, new OffsetAndMetadata(offset), offset, List.of(), cursor, false);
         }
         cluster.requireSameCluster(metadata.clusterId());
         requireSameProducer(partition, metadata, handle.getTagPrefix());
         boolean isSetByOperator = metadata.clusterId() == null;
+        // A commit does not confirm the cursor: a consumer that ran during a restore has committed its old position.
+        if (cursor != null && !(isSetByOperator && commit.offset() > cursor.offset())) {
+            requireSameRecord(partition, cursor.lastRecord());
+        }
         if (cursor == null || commit.offset() > cursor.offset()) {
             long firstOffset = isSetByOperator ? commit.offset() : cursor == null ? 0 : cursor.firstOffset();
             return startAhead(partition, commit, firstOffset, metadata.requestLastOffsets(), cursor, isSetByOperator);
@@ -91,6 +107,38 @@ final class StartResolver {
         }
     }
 
+    /** Throws if the log no longer has {@code expected}. A record that Kafka has deleted cannot be compared. */
+    void requireSameRecord(TopicPartition partition, @Nullable RecordFingerprint expected) {
+        if (expected == null
+                || expected.offset()
+                        < fetchOffsetInfo(partition, OffsetSpec.earliest()).offset()) {
+            return;
+        }
+        if (expected.offset() < fetchOffsetInfo(partition, OffsetSpec.latest()).offset()) {
+            RecordFingerprint actual =
+                    fingerprints.readLastFingerprint(partition, expected.offset(), expected.offset() + 1);
+            if (expected.equals(actual) || (actual == null && settings.allowsCompaction())) {
+                return;
+            }
+        }
+        throw new KafkaException("offset " + expected.offset() + " of " + partition
+                + " no longer holds the record that group " + settings.groupId()
+                + " has read there, so Kafka was restored or its log was truncated; use a new --group that starts, in"
+                + " each partition, no later than the first record that was written after that"
+                + ", such as at the offsets that this group had when the copy was made");
+    }
+
+    private @Nullable RecordFingerprint findLastRecord(TopicPartition partition, long endOffset) {
+        if (endOffset == 0
+                || endOffset > fetchOffsetInfo(partition, OffsetSpec.latest()).offset()) {
+            return null;
+        }
+        long startOffset = Math.max(
+                endOffset - FINGERPRINT_SEARCH_OFFSET_COUNT,
+                fetchOffsetInfo(partition, OffsetSpec.earliest()).offset());
+        return startOffset < endOffset ? fingerprints.readLastFingerprint(partition, startOffset, endOffset) : null;
+    }
+
     private static Start startAtCursor(PartitionCursor cursor, List<Long> committedLastOffsets) {
         NavigableSet<Long> lastOffsets = new TreeSet<>(committedLastOffsets);
         PartitionCursor.Claim claim = cursor.claim();
@@ -115,7 +163,12 @@ final class StartResolver {
         int partitionCount = cursor == null ? topics.getPartitionCount(partition.topic()) : cursor.partitionCount();
         return new Start(
                 new PartitionCursor(
-                        firstOffset, position.offset(), position.leaderEpoch().orElse(null), partitionCount, null),
+                        firstOffset,
+                        position.offset(),
+                        position.leaderEpoch().orElse(null),
+                        partitionCount,
+                        null,
+                        findLastRecord(partition, position.offset())),
                 List.copyOf(lastOffsets.tailSet(position.offset())),
                 isSetByOperator);
     }

@@ -29,6 +29,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.assertj.core.api.ThrowingConsumer;
 
 /** A real single-node broker in KRaft mode, in its own process on loopback, and consumer processes for it. */
 final class KafkaBroker implements AutoCloseable {
@@ -39,6 +40,7 @@ final class KafkaBroker implements AutoCloseable {
     private final AtomicReference<Exception> sendFailure = new AtomicReference<>();
     private final List<Process> processes = new ArrayList<>();
     private final KafkaProducer<byte[], byte[]> producer;
+    private Process brokerProcess;
 
     KafkaBroker(Path directory) throws IOException, InterruptedException {
         this.directory = directory;
@@ -71,7 +73,7 @@ final class KafkaBroker implements AutoCloseable {
                 != 0) {
             throw new IOException("formatting the broker's storage failed: " + readLog());
         }
-        startJava("kafka.Kafka", configuration.toString());
+        brokerProcess = startJava("kafka.Kafka", configuration.toString());
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         admin = Admin.create(Map.of("bootstrap.servers", address));
         producer = new KafkaProducer<>(
@@ -85,6 +87,15 @@ final class KafkaBroker implements AutoCloseable {
                         1),
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
+    }
+
+    /** Stops the broker cleanly, passes its data directory to {@code action}, and starts it again. */
+    void restartBroker(ThrowingConsumer<Path> action) throws IOException, InterruptedException {
+        brokerProcess.destroy();
+        brokerProcess.waitFor();
+        action.accept(directory.resolve("kafka"));
+        brokerProcess =
+                startJava("kafka.Kafka", directory.resolve("broker.properties").toString());
     }
 
     void createTopic(String topic, int partitionCount) throws InterruptedException, ExecutionException {

@@ -50,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class KafkaIngestTest {
@@ -641,6 +642,112 @@ class KafkaIngestTest {
     }
 
     @Test
+    void newGroupKeepsTheOrderAcrossAddedPartitions() throws Exception {
+        broker.createTopic("regrown", 1);
+        broker.produceValue(
+                "regrown", 0, "{\"op\":\"add\",\"tag\":\"regrown\",\"user_ids\":[1,920001]}", Duration.ofMinutes(1));
+        broker.flushRecords();
+        broker.growTopic("regrown", 2);
+        broker.produceValue("regrown", 1, "{\"op\":\"delete\",\"user_id\":920001}");
+        broker.produceAdds("regrown", 2, 3);
+
+        ingestToEnd("regrown", null, KafkaIngestTest::sendWithDelayInFirstPartition);
+
+        assertThat(listUsers("regrown")).containsExactly(1, 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Kafka does not record when a topic grew, and no added partition has an earlier record",
+            withExceptions = AssertionError.class)
+    void newGroupKeepsTheOrderOfAKeyThatMovedBetweenOldPartitions() throws Exception {
+        broker.createTopic("rehashed", 2);
+        String template = "{\"op\":\"%s\",\"tag\":\"rehashed\",\"user_id\":%d}";
+        broker.produceValue("rehashed", 1, template.formatted("add", 1), Duration.ofMinutes(3));
+        broker.produceValue("rehashed", 0, template.formatted("add", 2), Duration.ofMinutes(2));
+        broker.flushRecords();
+        broker.growTopic("rehashed", 3);
+        broker.produceValue("rehashed", 1, template.formatted("remove", 2), Duration.ofMinutes(1));
+        broker.produceValue("rehashed", 2, template.formatted("add", 3));
+        broker.flushRecords();
+        CompletableFuture<Long> removal = new CompletableFuture<>();
+
+        ingestToEnd("rehashed", null, (updates, producerId, sequence) -> {
+            if (producerId.contains("/0/")) {
+                return removal.completeOnTimeout(0L, 10, TimeUnit.SECONDS)
+                        .thenCompose(_ -> client.updateAsync(updates, producerId, sequence));
+            }
+            CompletableFuture<Long> response = client.updateAsync(updates, producerId, sequence);
+            if (sequence == 1) {
+                response.thenAccept(removal::complete);
+            }
+            return response;
+        });
+
+        assertThat(listUsers("rehashed")).containsExactly(1, 3);
+    }
+
+    /** A restored Kafka has the same topic ID and leader epoch, so a second topic that inherits the cursor stands for it. */
+    @ParameterizedTest
+    @CsvSource({
+        "refilled, 5, 1, false",
+        "unfilled, 1, 1, false",
+        "recommitted, 5, 3, false",
+        "refilled-after-reset, 5, 1, true"
+    })
+    void recordsThatReplacedAppliedOnesStopTheConsumer(
+            String topic, int recordCount, long commitOffset, boolean startsAtReset) throws Exception {
+        String originalTopic = topic + "-original";
+        broker.createTopic(originalTopic, 1);
+        broker.produceAdds(originalTopic, 0, 3);
+        if (startsAtReset) {
+            setCommit(originalTopic, new OffsetAndMetadata(3));
+        }
+        ingestToEnd(originalTopic, null, client::updateAsync);
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 0, recordCount);
+        String cursor = client.proposeCursorAsync(getProducerId(originalTopic), 0, "")
+                .join()
+                .value();
+        client.proposeCursorAsync(getProducerId(topic), 1, cursor).join();
+        setCommit(topic, new OffsetAndMetadata(commitOffset, "orthant-cluster=first topic=" + getTopicId(topic)));
+
+        assertThatThrownBy(() -> ingestToEnd(topic, null, client::updateAsync))
+                .hasMessageContainingAll("offset 2 of " + topic + "-0 no longer holds", "use a new --group");
+        assertThat(broker.sumCommittedOffsets(topic)).isEqualTo(commitOffset);
+    }
+
+    @Test
+    void consumerThatRunsDuringARestoreOfKafkaStops(@TempDir Path directory) throws Exception {
+        try (KafkaBroker restored = new KafkaBroker(directory)) {
+            restored.createTopic("restored", 1);
+            restored.produceAdds("restored", 0, 1);
+            Process consumer = restored.startIngest("restored", cluster);
+            restored.awaitCommittedOffsets("restored", 1);
+            Path copy = directory.resolve("copy");
+            restored.restartBroker(data -> new ProcessBuilder("cp", "-a", data.toString(), copy.toString())
+                    .start()
+                    .waitFor());
+            restored.produceAdds("restored", 1, 2);
+            restored.awaitCommittedOffsets("restored", 2);
+            sendSignal("STOP", consumer);
+            restored.restartBroker(data -> {
+                Files.move(data, directory.resolve("lost"));
+                Files.move(copy, data);
+            });
+            restored.produceAdds("restored", 2, 5);
+            sendSignal("CONT", consumer);
+
+            assertThat(consumer.waitFor(Duration.ofSeconds(45))).isTrue();
+            assertThat(consumer.exitValue()).isNotZero();
+            assertThat(restored.readLog())
+                    .contains("was restored or its log was truncated")
+                    .doesNotContain("except for {}");
+            assertThat(listUsers("restored")).containsExactly(0, 1);
+        }
+    }
+
+    @Test
     void offsetThatWasCopiedFromAnotherKafkaClusterIsRefused() throws Exception {
         broker.createTopic("mirrored", 1);
         broker.produceAdds("mirrored", 0, 2);
@@ -732,6 +839,13 @@ class KafkaIngestTest {
 
         ingest.stopAndAwait();
         assertThat(run.get()).isEqualTo(1);
+    }
+
+    private static CompletableFuture<Long> sendWithDelayInFirstPartition(
+            List<Update> updates, String producerId, long sequence) {
+        return new CompletableFuture<Long>()
+                .completeOnTimeout(0L, producerId.contains("/0/") ? 500 : 0, TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> client.updateAsync(updates, producerId, sequence));
     }
 
     private static void setCommit(String topic, OffsetAndMetadata commit) throws Exception {
