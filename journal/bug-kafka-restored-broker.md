@@ -19,3 +19,4 @@ Such a consumer also commits its old position, so a commit confirms nothing. The
 **Costs.** A short-lived second Kafka consumer and two offset queries and one fetch for each partition, in series, at its start and after a disconnect, and about 80 bytes in each cursor. Nothing is compared if retention or compaction has deleted the record.
 
 **Tests.** `recordsThatReplacedAppliedOnesStopTheConsumer` and `consumerThatRunsDuringARestoreOfKafkaStops` in `KafkaIngestTest`.
+The second needs the check after a disconnect only if the consumer does not rejoin its group first, which depends on timing: the first version skipped a record in one of two runs.

@@ -741,7 +741,7 @@ class KafkaIngestTest {
             assertThat(consumer.waitFor(Duration.ofSeconds(45))).isTrue();
             assertThat(consumer.exitValue()).isNotZero();
             assertThat(restored.readLog())
-                    .contains("was restored or its log was truncated")
+                    .contains("its log was truncated", "use a new --group")
                     .doesNotContain("except for {}");
             assertThat(listUsers("restored")).containsExactly(0, 1);
         }
