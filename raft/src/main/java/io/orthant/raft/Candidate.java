@@ -69,6 +69,9 @@ final class Candidate implements Role {
             return;
         }
         grants.put(senderId, response);
+        if (kind != VoteKind.PRE_VOTE) {
+            node.recordStoredVote(senderId);
+        }
         int voterCount = configuration.getVoterCount();
         boolean toleratesLosses = countGrants(StateLoss.CERTAIN) < Math.min(2, voterCount);
         boolean isUnanimous = grants.size() == voterCount && toleratesLosses;

@@ -8,8 +8,10 @@ import io.orthant.raft.RaftMessage.TimeoutNow;
 import io.orthant.raft.RaftMessage.VoteKind;
 import io.orthant.raft.RaftMessage.VoteRequest;
 import io.orthant.raft.RaftMessage.VoteResponse;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,9 @@ public final class RaftNode {
     private final RandomGenerator random;
     private final Outbox outbox;
     private final Durability durability;
+
+    /** The replicas that have stored a vote during the current wait of an unverified replica, as far as it has seen. */
+    private final Set<Integer> storedVoteReplicaIds = new HashSet<>();
 
     /** The stored commit index may lag behind a promised one, but the stored log does not. */
     private final long openedLastIndex;
@@ -136,6 +141,16 @@ public final class RaftNode {
     /** Returns whether this replica is recovering only because its machine has rebooted. */
     public boolean isUnverified() {
         return isRecovering() && stateLoss == StateLoss.UNVERIFIED;
+    }
+
+    /** Returns the other voters that have stored no vote in the elections that this unverified replica has seen; empty before the first. */
+    public List<Member> listVotersWithoutStoredVote() {
+        return storedVoteReplicaIds.isEmpty()
+                ? List.of()
+                : log.getLatestConfiguration().getVoters().stream()
+                        .filter(voter ->
+                                voter.replicaId() != replicaId && !storedVoteReplicaIds.contains(voter.replicaId()))
+                        .toList();
     }
 
     /** Returns whether the group has stopped because it has two histories. Only {@link #setAcceptsStateLoss} resumes it. */
@@ -362,6 +377,12 @@ public final class RaftNode {
         return committed.getVoterCount() == 2 && committed.hasVoter(replicaId);
     }
 
+    void recordStoredVote(int voterId) {
+        if (isUnverified()) {
+            storedVoteReplicaIds.add(voterId);
+        }
+    }
+
     RecoveryGate getRecoveryGate() {
         return recoveryGate;
     }
@@ -466,6 +487,8 @@ public final class RaftNode {
             send(senderId, createVoteResponse(request.ballot(), isUpToDate && request.term() > term));
             return;
         }
+        // A candidate asks for votes only once its own is durable.
+        recordStoredVote(senderId);
         observeTerm(request.term());
         if (request.term() == term && isUpToDate && (votedFor == 0 || votedFor == senderId)) {
             votedFor = senderId;

@@ -56,6 +56,7 @@ final class Controller {
     private final NodeCommands nodeCommands;
     private final RangeCommands rangeCommands;
     private final Planner planner;
+    private final LeaderlessRangeReporter leaderlessRangeReporter;
     private final long startNanos;
     private long lastPeriodNanos;
     private double directoryEntryBudget = DIRECTORY_ENTRIES_PER_SECOND;
@@ -87,6 +88,7 @@ final class Controller {
         planner = new Planner(environment, transport, directory, ranges, rangeCommands, splitPolicy);
         startNanos = environment.loop().getNanoTime();
         lastPeriodNanos = startNanos;
+        leaderlessRangeReporter = new LeaderlessRangeReporter(directory, nodes, ranges, startNanos);
     }
 
     void start() {
@@ -185,6 +187,7 @@ final class Controller {
             }
         }
         ranges.cancelStalledAssignments();
+        leaderlessRangeReporter.checkRanges(now);
         runRound(isAutomatic && directory.isFounded());
     }
 

@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
 import io.orthant.raft.Member;
+import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.ReplicaMessages.RebootWait;
 import io.orthant.server.replica.ReplicaMessages.RebootWaitReport;
 import io.orthant.server.transport.Transport;
@@ -78,12 +79,21 @@ final class RebootWaitMonitor {
         }
     }
 
+    /** A node on a stalled disk sends frames, but cannot store its vote. */
     private List<String> listMissingNodeIds(Replica replica) {
-        return replica.getRaft().getLog().getLatestConfiguration().members().stream()
+        RaftNode raft = replica.getRaft();
+        List<Member> stalledVoters = raft.getLeaderId() == 0 && checkCounts.getOrDefault(replica, 0) > GRACE_CHECK_COUNT
+                ? raft.listVotersWithoutStoredVote()
+                : List.of();
+        return raft.getLog().getLatestConfiguration().members().stream()
+                .filter(member -> stalledVoters.contains(member) || isSilent(member.nodeId()))
                 .map(Member::nodeId)
-                .filter(nodeId -> !nodeId.equals(host.getEnvironment().nodeId())
-                        && !host.getChannel().isResponsive(nodeId, SILENCE_NANOS))
                 .sorted()
                 .toList();
+    }
+
+    private boolean isSilent(String nodeId) {
+        return !nodeId.equals(host.getEnvironment().nodeId())
+                && !host.getChannel().isResponsive(nodeId, SILENCE_NANOS);
     }
 }

@@ -82,6 +82,18 @@ class RebootTest extends ReplicaHostFixture {
     }
 
     @Test
+    void errorNamesANodeWhoseDiskIsStalled() {
+        addUsers(0, 1);
+        simulation.runFor(Duration.ofSeconds(1));
+        getDisk("n3").setSyncLatencyNanos(Duration.ofHours(1).toNanos());
+        addUsers(0, 2);
+        restartNode("n1");
+        simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(explainError("n1", 0)).contains("wait for nodes [n3]");
+    }
+
+    @Test
     void operatorEndsTheWaitOfARightHalfWhoseSplitWasSkipped() {
         splitAndTruncateLogWithout("n3");
         dropEnvelopes((receiverNodeId, envelope) -> receiverNodeId.equals("n3") && envelope.rangeId() == 1);

@@ -2,6 +2,7 @@ package io.orthant.testkit.simulator;
 
 import static io.orthant.testkit.simulator.Scenario.RIGHT_HALF;
 import static io.orthant.testkit.simulator.Scenario.RIGHT_RANGE_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,8 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.security.Role;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -125,6 +128,23 @@ class DataLossScenarioTest {
         acceptLoss("n1", "n2");
 
         assertThat(listUsers("a")).containsExactly(1, 2, RIGHT_ID);
+    }
+
+    @Test
+    void controllerLogsARangeWithoutAnyReplica() {
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(0, RIGHT_NODE_IDS);
+        LEFT_NODE_IDS.forEach(this::stopNode);
+        LEFT_NODE_IDS.forEach(this::restartWithEmptyDisk);
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            scenario.runForMillis(60_000);
+        } finally {
+            System.setErr(standardError);
+        }
+        assertThat(log.toString(UTF_8)).containsOnlyOnce("Ranges [" + RIGHT_RANGE_ID + "] have no leader");
     }
 
     @Test
