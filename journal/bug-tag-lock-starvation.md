@@ -14,7 +14,7 @@ only once the operations that were open at its arrival have ended. Otherwise a s
 **Failed attempt.** The first version also ordered the writers of one tag. With 48 clients that saved the same tag, 33 saves succeeded in 15 s instead of 162: the locks stayed idle for waiters that polled
 slowly or had timed out. Operations with equal targets now compete as before (145 saves against 142).
 
-**Cost.** An operation can wait for one that only waits itself, and for 0.5 s after that one has given up. With 24 writers and 24 readers of one tag, 264 saves succeeded in 10 s instead of 679,
+**Cost.** An operation can wait for one that only waits itself, and for 0.5 s (up to 5 s behind a slow link) after that one has given up. With 24 writers and 24 readers of one tag, 264 saves succeeded in 10 s instead of 679,
 and none failed instead of 48 (one run each, on a busy machine). A new leader starts with an empty queue.
 
 **Test.** `TagLockOrderTest.overlappingSavesDoNotStarveADropOfTheirSource`.

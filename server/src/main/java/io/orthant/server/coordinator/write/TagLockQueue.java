@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * leadership is safe. Runs on the event loop.
  */
 final class TagLockQueue {
-    /** A waiting coordinator polls at least every 128 ms. */
-    private static final long WAITER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** A waiter keeps its position for this long after its last poll. */
+    private static final long WAITER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A waiting coordinator pauses for at most 128 ms between polls. */
+    private static final long MIN_PRECEDENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A poll takes one round trip at first, and several once it also checks the blocking operation. */
+    private static final int POLL_INTERVAL_FACTOR = 3;
 
     /** A further operation polls without a position in the queue (I8). */
     private static final int MAX_WAITER_COUNT = 256;
@@ -35,11 +41,22 @@ final class TagLockQueue {
 
         long blockingId;
         long lastPollNanos;
+        long precedenceNanos = MIN_PRECEDENCE_NANOS;
 
         Waiter(TagOperation operation, long lastEarlierId) {
             this.operation = operation;
             this.lastEarlierId = lastEarlierId;
             byteCount = operation.estimateEncodedBytes();
+        }
+
+        void recordPoll(long now) {
+            precedenceNanos = Math.max(precedenceNanos, POLL_INTERVAL_FACTOR * (now - lastPollNanos));
+            lastPollNanos = now;
+        }
+
+        /** Returns whether the next poll is overdue, so that the waiter must not block other operations. */
+        boolean isOverdue(long now) {
+            return now - lastPollNanos > precedenceNanos;
         }
     }
 
@@ -65,6 +82,10 @@ final class TagLockQueue {
         if (!(step instanceof TagStep.Begin begin)) {
             return null;
         }
+        Waiter polledWaiter = waitersByAttemptId.get(begin.attemptId());
+        if (polledWaiter != null) {
+            polledWaiter.recordPoll(now);
+        }
         Long operationId = operationIdsByAttemptId.get(begin.attemptId());
         if (operationId != null) {
             // To its sender, this is a delayed copy of the first reply.
@@ -88,6 +109,9 @@ final class TagLockQueue {
             }
             return;
         }
+        if (isFull() && !waitersByAttemptId.containsKey(begin.attemptId())) {
+            waitersByAttemptId.values().removeIf(waiter -> waiter.isOverdue(loop.getNanoTime()));
+        }
         Waiter waiter = waitersByAttemptId.computeIfAbsent(
                 begin.attemptId(), _ -> isFull() ? null : new Waiter(begin.operation(), registry.lastId()));
         if (waiter != null) {
@@ -105,7 +129,7 @@ final class TagLockQueue {
         // A large operation polls the state of the one that blocks it, instead of repeating its Begin.
         for (Waiter waiter : waitersByAttemptId.values()) {
             if (waiter.blockingId == expire.operationId() && waiter.operation.isLarge()) {
-                waiter.lastPollNanos = loop.getNanoTime();
+                waiter.recordPoll(loop.getNanoTime());
             }
         }
     }
@@ -131,7 +155,8 @@ final class TagLockQueue {
             Waiter waiter = entry.getValue();
             // Writers of the same tags cannot overlap, so the locks fall free after each. An order would only leave
             // them idle.
-            if (waiter.operation.conflictsWith(begin.operation())
+            if (!waiter.isOverdue(loop.getNanoTime())
+                    && waiter.operation.conflictsWith(begin.operation())
                     && !waiter.operation.targets().equals(begin.operation().targets())) {
                 long blockingId = findBlockingId(waiter.operation, registry);
                 if (blockingId == 0 || blockingId > waiter.lastEarlierId) {

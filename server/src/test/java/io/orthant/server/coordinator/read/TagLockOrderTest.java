@@ -57,6 +57,23 @@ class TagLockOrderTest {
     }
 
     @Test
+    void overlappingSavesDoNotStarveADropThatPollsSlowly() {
+        Duration pollInterval = Duration.ofMillis(700);
+        TagStep.Begin drop = new TagStep.Begin(7, new TagOperation.Drop(TagSet.ofName("source")), null);
+        Admission firstSave = beginSave(1);
+        assertThat(Admission.decode(applyStep(drop)).status()).isEqualTo(Admission.Status.BLOCKED);
+        simulation.runFor(pollInterval);
+        Admission secondSave = beginSave(2);
+        abortOperation(firstSave.operationId());
+        assertThat(Admission.decode(applyStep(drop)).status()).isEqualTo(Admission.Status.BLOCKED);
+        simulation.runFor(pollInterval);
+
+        assertThat(beginSave(3).status()).isEqualTo(Admission.Status.BLOCKED);
+        abortOperation(secondSave.operationId());
+        assertThat(Admission.decode(applyStep(drop)).status()).isEqualTo(Admission.Status.ADMITTED);
+    }
+
+    @Test
     void aWaiterThatHasGivenUpDoesNotDelayTheNextWriterOfItsTag() {
         TagReplacement replacement = simulation.awaitResult(node.tags().beginReplacement(TagSet.ofName("copy"), WRITE));
         cluster.awaitError(node.tags().saveTag("copy", "source", false, SHORT_WRITE), ErrorCode.OVERLOADED);
@@ -117,6 +134,17 @@ class TagLockOrderTest {
                         .awaitResult(node.queries().count("source", ReadCluster.EVERYWHERE))
                         .count())
                 .isEqualTo(1);
+    }
+
+    private Admission beginSave(long attemptId) {
+        return Admission.decode(
+                applyStep(new TagStep.Begin(attemptId, TagOperation.Save.parse("copy" + attemptId, "source"), null)));
+    }
+
+    private void abortOperation(long operationId) {
+        applyStep(new TagStep.Decide(operationId, false));
+        applyStep(new TagStep.Resolve(operationId, false, 0));
+        applyStep(new TagStep.Finish(operationId));
     }
 
     private long applyStep(TagStep step) {
