@@ -6,7 +6,10 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Trace;
 import io.orthant.server.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -14,6 +17,8 @@ import java.util.function.BiConsumer;
 public final class RpcServer {
     /** Far above what the admission control of all coordinators lets through, and a few MB of requests (I8). */
     private static final int MAX_ACTIVE_CALLS = 16_384;
+
+    private static final int MAX_RECENT_BULK_CALLS = 1_024;
 
     private record CallKey(String senderNodeId, long callId) {}
 
@@ -56,17 +61,33 @@ public final class RpcServer {
             if (!isAbandoned()) {
                 boolean isLarge = response instanceof Response.IdBlock || response instanceof Response.TagTotals;
                 Transport.Lane lane = isLarge ? Transport.Lane.BULK : Transport.Lane.INTERACTIVE;
-                transport.send(
+                boolean isQueued = transport.send(
                         key.senderNodeId(),
                         lane,
                         new Message.Reply(key.callId(), response, trace.finishForReply(loop.getNanoTime())));
+                if (isLarge && isQueued) {
+                    recordBulkReply(this);
+                } else if (isLarge) {
+                    sendRefusal();
+                }
             }
+        }
+
+        /** The sender gets answers to its probes, so without a refusal it would wait for a lost reply until its deadline. */
+        private void sendRefusal() {
+            transport.send(
+                    key.senderNodeId(),
+                    Transport.Lane.INTERACTIVE,
+                    new Message.Reply(key.callId(), new Response.Refusal(), trace.finishForReply(loop.getNanoTime())));
         }
     }
 
     private final EventLoop loop;
     private final Transport transport;
     private final Map<CallKey, ActiveCall> activeCalls = new HashMap<>();
+
+    /** The last calls whose replies were queued on the bulk lane, whose connection may still fail to open. */
+    private final Deque<ActiveCall> recentBulkCalls = new ArrayDeque<>();
 
     public RpcServer(EventLoop loop, Transport transport) {
         this.loop = loop;
@@ -92,5 +113,26 @@ public final class RpcServer {
                 call.isCancelled = true;
             }
         });
+        transport.addDisconnectListener(this::refuseRecentBulkCalls);
+    }
+
+    private void recordBulkReply(ActiveCall call) {
+        recentBulkCalls.addLast(call);
+        if (recentBulkCalls.size() > MAX_RECENT_BULK_CALLS) {
+            recentBulkCalls.removeFirst();
+        }
+    }
+
+    /** A sender that has received the reply ignores the refusal. */
+    private void refuseRecentBulkCalls(String nodeId) {
+        for (Iterator<ActiveCall> calls = recentBulkCalls.iterator(); calls.hasNext(); ) {
+            ActiveCall call = calls.next();
+            if (call.getSenderNodeId().equals(nodeId)) {
+                calls.remove();
+                if (!call.isAbandoned()) {
+                    call.sendRefusal();
+                }
+            }
+        }
     }
 }

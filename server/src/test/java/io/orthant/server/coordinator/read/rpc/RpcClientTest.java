@@ -9,10 +9,16 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.transport.Transport;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RpcClientTest {
     private final Simulation simulation = new Simulation(1, new RecordCodec(ReadMessages.TYPES));
@@ -57,6 +63,40 @@ class RpcClientTest {
             simulation.runFor(step);
         }
         assertThat(detector.getHealth("n2")).isEqualTo(FailureDetector.Health.HEALTHY);
+    }
+
+    /** A connection attempt fails after the send has returned true, and sends return false until the next attempt. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callIsRefusedIfTheBulkConnectionOfItsReplyCannotBeOpened(boolean isReplyQueued) {
+        RpcClient client = startClient(simulation.addMachine("n1").startProcess());
+        SimulatedProcess serverProcess = simulation.addMachine("n2").startProcess();
+        startClient(serverProcess);
+        EventLoop serverLoop = serverProcess.getEnvironment().loop();
+        List<Consumer<String>> listeners = new ArrayList<>();
+        Transport transport = (Transport) Proxy.newProxyInstance(
+                Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("addDisconnectListener")) {
+                        @SuppressWarnings("unchecked")
+                        Consumer<String> listener = (Consumer<String>) arguments[0];
+                        listeners.add(listener);
+                    } else if (method.getName().equals("send") && arguments[1] == Transport.Lane.BULK) {
+                        if (isReplyQueued) {
+                            serverLoop.execute(() -> listeners.forEach(listener -> listener.accept("n1")));
+                        }
+                        return isReplyQueued;
+                    }
+                    return method.invoke(serverProcess.getTransport(), arguments);
+                });
+        new RpcServer(serverLoop, transport)
+                .start((_, call) -> call.respond(new Response.TagTotals(0, new byte[0], new long[0], 0)));
+
+        List<Response> responses = new ArrayList<>();
+        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of(), 0);
+        client.sendRequest("n2", request, Long.MAX_VALUE / 2, responses::add);
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(responses).containsExactly(new Response.Refusal());
     }
 
     private static RpcClient startClient(SimulatedProcess process) {
