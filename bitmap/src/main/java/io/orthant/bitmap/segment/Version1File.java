@@ -38,6 +38,9 @@ final class Version1File {
 
     private static final int SLICE_BYTES = 1 << 20;
 
+    /** A run takes 4 bytes in the file, and its chunk up to 8 KiB once it is read. */
+    private static final int MAX_SLICE_ENTRY_COUNT = 1024;
+
     // The encodings of entries. The remaining one, 4, is a full chunk.
     private static final int ABSENT = 0;
     private static final int ARRAY = 1;
@@ -98,8 +101,10 @@ final class Version1File {
         ByteBuffer directory = readDirectory(header);
         for (int index = 0; index < header.entryCount(); index++) {
             long firstId = getChunkIndex(header, directory, index) << IdInterval.CHUNK_BITS;
-            if (getPayloadEnd(directory, index) / SLICE_BYTES > getPayloadEnd(directory, index - 1) / SLICE_BYTES
-                    && interval.contains(firstId)) {
+            boolean isFull =
+                    getPayloadEnd(directory, index) / SLICE_BYTES > getPayloadEnd(directory, index - 1) / SLICE_BYTES
+                            || (index > 0 && index % MAX_SLICE_ENTRY_COUNT == 0);
+            if (isFull && interval.contains(firstId)) {
                 firstIds.add(firstId);
             }
         }

@@ -6,6 +6,7 @@ import io.orthant.server.ingest.TableParts;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.zip.ZipOutputStream;
 
 /** Joins tables into one body of {@code format=parts}, so that they take effect together. */
 final class PartsInputStream extends GeneratedInputStream {
+    private static final int MAX_BLANK_BYTES = 1024;
+
     private final ZipOutputStream archive = new ZipOutputStream(output);
     private final byte[] buffer = new byte[64 << 10];
     private final Iterator<Source> sources;
@@ -58,12 +61,10 @@ final class PartsInputStream extends GeneratedInputStream {
         location = source.location();
         BufferedInputStream content = source.openContent(settings.columns(), progress);
         part = content;
-        content.mark(1);
-        if (content.read() < 0 && settings.replaces() && !settings.allowsEmpty()) {
+        if (settings.replaces() && !settings.allowsEmpty() && isBlank(content)) {
             throw new InvalidImportException(
                     "it is empty, as a failed export leaves it; to replace without its users, omit it or pass --allow-empty");
         }
-        content.reset();
         ImportFormat format = settings.chooseParameters(source, content).format();
         if (format != ImportFormat.CSV && format != ImportFormat.IDS) {
             throw new InvalidImportException("it has the format " + format.getWireName()
@@ -74,6 +75,16 @@ final class PartsInputStream extends GeneratedInputStream {
         String name = location + (useCount > 1 ? " (" + useCount + ")" : "");
         archive.putNextEntry(TableParts.createEntry(name, format == ImportFormat.IDS));
         return true;
+    }
+
+    private static boolean isBlank(BufferedInputStream content) throws IOException {
+        content.mark(MAX_BLANK_BYTES);
+        byte[] start = content.readNBytes(MAX_BLANK_BYTES);
+        content.reset();
+        return start.length < MAX_BLANK_BYTES
+                && new String(start, StandardCharsets.UTF_8)
+                        .replace("\uFEFF", "")
+                        .isBlank();
     }
 
     @Override

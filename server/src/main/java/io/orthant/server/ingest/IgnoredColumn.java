@@ -66,9 +66,14 @@ enum IgnoredColumn {
             "erased",
             "purged");
 
-    /** The dates that databases write in place of a missing one. */
-    private static final Pattern DEFAULT_DATE =
-            Pattern.compile("(?<![0-9])(0001|1753|1899|1900|1969|1970|9999)(?=[-/.][0-9]{1,2}[-/.]| |$)");
+    /** Databases write earlier or later years in place of a missing date. */
+    private static final String YEAR = "(197[1-9]|19[89][0-9]|20[0-8][0-9])";
+
+    /** A one with decimals, a date that starts or ends with its year, or a Unix time since 2001. */
+    private static final Pattern SET_VALUE = Pattern.compile("1[.,]0+"
+            + "|" + YEAR + "([-/.][0-9]{1,2}[-/.][0-9]{1,2}|[0-9]{4}([0-9]{6})?)([ T].*)?"
+            + "|([0-9]{1,2}|\\p{L}{3,9})[-/. ]([0-9]{1,2}|\\p{L}{3,9})[-/., ]{1,2}" + YEAR + "([ ,T].*)?"
+            + "|1[0-9]{9}([0-9]{3}){0,3}(\\.[0-9]+)?");
 
     private static final List<String> ADDITION_CODES = List.of(
             "add", "added", "insert", "create", "update", "upsert", "restore", "none", "skip", "a", "c", "i", "u", "+",
@@ -126,10 +131,10 @@ enum IgnoredColumn {
             return indicatesRemoval(buffer, start, end);
         }
         String value = new String(buffer, start, end - start);
-        return REMOVAL_STATUS.indicatesRemoval(buffer, start, end)
+        // -1 is true in some databases, and a missing time in others.
+        return (REMOVAL_STATUS.indicatesRemoval(buffer, start, end) && !value.equals("-1"))
                 || matchesAny(REQUEST_STATES, buffer, start, end)
-                || (value.chars().anyMatch(character -> character >= '1' && character <= '9')
-                        && !DEFAULT_DATE.matcher(value).find());
+                || SET_VALUE.matcher(value).matches();
     }
 
     /** Returns whether a nonempty field without padding says that its user is not to be deleted. */

@@ -234,6 +234,12 @@ class ImportReadersTest {
                 "user_id,action\n1,insert\n",
                 "user_id,delete_requested\n1,\n",
                 "user_id,erased\n1,NULL\n",
+                "user_id,deleted_at\n1,99991231\n",
+                "user_id,deleted_at\n1,19700101\n",
+                "user_id,deleted_at\n1,2999-12-31\n",
+                "user_id,deleted_at\n1,01-JAN-70\n",
+                "user_id,deleted_at\n1,-1\n",
+                "user_id,deletion_status\n1,rejected 2026-01-01\n",
                 "user_id,deleted_at\n1,2027-01-08 10:00:00\n2,0000-00-00 00:00:00\n",
                 "user_id,deleted_at\n1,2027-01-08 10:00:00\n2,1970-01-01 00:00:00\n",
                 "user_id,is_deleted\n1,WAHR\n2,FALSCH\n",
@@ -253,7 +259,9 @@ class ImportReadersTest {
                 "is_deleted\n7,true",
                 "deletion_status\n7,pending",
                 "last_action\n7,click",
-                "deleted_at\n7,08.01.2027"
+                "deleted_at\n7,08.01.2027",
+                "deleted_at\n7,2026-03-01 10:11:12.1970",
+                "deleted_at\n7,1799500000000"
             })
     void deletesAUserWhoseRowDoesNotSayOtherwise(String text) throws IOException {
         List<Long> userIds = new ArrayList<>();

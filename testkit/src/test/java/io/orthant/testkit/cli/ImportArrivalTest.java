@@ -268,11 +268,14 @@ class ImportArrivalTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"us.txt", "us_202701091400.txt", "20270109_1400.txt"})
+    @ValueSource(strings = {"us.txt", "blank.txt", "us_202701091400.txt", "20270109_1400.txt"})
     void emptyFileAmongTheInputsOfAReplaceIsRefused(String name) throws Exception {
         OrthantClient client = CLIENTS.get(IdType.INTEGER);
         client.update(List.of(Update.add("regions:all", 1, 2)));
-        Path[] paths = {writeFile("eu.txt", "1\n".getBytes(UTF_8)), writeFile(name, new byte[0])};
+        Path[] paths = {
+            writeFile("eu.txt", "1\n".getBytes(UTF_8)),
+            writeFile(name, (name.equals("blank.txt") ? "\uFEFF\n" : "").getBytes(UTF_8))
+        };
         ImportSettings settings = new ImportSettings(null, "regions:all", "", TableColumns.DEFAULT, true, false, 8);
 
         assertThatThrownBy(() -> importPaths(client, settings, paths))
