@@ -13,12 +13,14 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,17 @@ class Version1ConverterTest {
             assertThatThrownBy(() -> loadConversion(converter, IdInterval.ALL))
                     .isInstanceOf(CorruptSegmentException.class);
             assertThatThrownBy(() -> converter.addFile("base", base)).isInstanceOf(CorruptSegmentException.class);
+        }
+    }
+
+    /** The file has one run in each of 33,999 chunks, in less than one slice of bytes. */
+    @Test
+    void cutsATagOfRunsIntoSlicesOfFewChunks() throws IOException {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(DIRECTORY.resolve("runs.gz")))) {
+            Version1File file = new Version1File("runs", new ByteArrayFile(input.readAllBytes()), IdInterval.ALL);
+
+            assertThat(file.getKeys())
+                    .anySatisfy(key -> assertThat(file.listSliceStarts(key)).hasSizeGreaterThanOrEqualTo(33));
         }
     }
 
