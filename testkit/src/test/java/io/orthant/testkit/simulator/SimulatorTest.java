@@ -32,11 +32,27 @@ class SimulatorTest {
         assertThat(statistics.getCount("completed moves")).isGreaterThan(SEED_COUNT);
     }
 
-    /** The leader of a range that has just split off pauses. Any change of the code can move this case to another seed. */
+    /** Any change of the code can move this case, and the next two, to another seed. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rangeContinuesFromTheNewestLogThatIsLeft() {
+        assertSeedPasses(5962);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void everyReplicaCatchesUpAfterTheFaults() {
+        assertSeedPasses(7234);
+    }
+
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void countTakesUnderASecondWhenTheLeaderOfANewRangePauses() {
-        assertThatCode(() -> new SeedRun(2928, new RunStatistics()).run()).doesNotThrowAnyException();
+        assertSeedPasses(2928);
+    }
+
+    private static void assertSeedPasses(long seed) {
+        assertThatCode(() -> new SeedRun(seed, new RunStatistics()).run()).doesNotThrowAnyException();
     }
 
     @Test
