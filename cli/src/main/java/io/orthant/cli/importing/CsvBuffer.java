@@ -6,10 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.orthant.server.ingest.TableImportReader;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /** Formats CSV without creating a string per value. Each append adds a field and its separator. */
 final class CsvBuffer {
     private static final int MAX_LONG_LENGTH = 20;
+    private static final Pattern PLAIN_NAME = Pattern.compile("[^,;|\"\\p{Cntrl}]+");
 
     private final byte[] digits = new byte[MAX_LONG_LENGTH];
     private byte[] bytes = new byte[64 << 10];
@@ -40,8 +42,26 @@ final class CsvBuffer {
         }
     }
 
-    void appendColumnName(String name) {
-        appendQuoted(name.getBytes(UTF_8));
+    /**
+     * Quotes that the name of the ID column lacks state that a value is no header, type or footer. A number gets none, so that a
+     * node still refuses one that was rounded before it became text.
+     */
+    void appendTextId(byte[] utf8) {
+        int digitIndex = utf8.length > 1 && utf8[0] == '-' ? 1 : 0;
+        if (utf8.length == 0 || (utf8[digitIndex] >= '0' && utf8[digitIndex] <= '9')) {
+            appendText(utf8);
+        } else {
+            appendQuoted(utf8);
+        }
+    }
+
+    /** A quoted name shows that the quotes in the rows are those of CSV. For the ID column, see {@link #appendTextId}. */
+    void appendColumnName(String name, boolean isIdColumn) {
+        if (isIdColumn && PLAIN_NAME.matcher(name).matches()) {
+            appendUnquoted(name.getBytes(UTF_8), 0);
+        } else {
+            appendQuoted(name.getBytes(UTF_8));
+        }
     }
 
     /** Ends a row of at least one field. */

@@ -18,7 +18,9 @@ import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -42,6 +44,10 @@ import java.util.zip.CRC32;
 final class PaddedParquet {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
     private static final byte[] PADDING = new byte[8];
+
+    private static final int SCHEMA_FIELD_ID = 2;
+    private static final int REPETITION_FIELD_ID = 3;
+    private static final byte THRIFT_FALSE = 2;
 
     /** Holds the schema of thousands of columns. */
     private static final int MAX_EMPTY_FILE_BYTES = 1 << 20;
@@ -101,7 +107,7 @@ final class PaddedParquet {
                     writer,
                     new FileMetaData(
                             metadata.version(),
-                            metadata.schema(),
+                            repairSchema(input, metadata.schema()),
                             metadata.numRows(),
                             groups,
                             Map.of(),
@@ -115,6 +121,50 @@ final class PaddedParquet {
                     .array());
             stream.write(MAGIC);
         }
+    }
+
+    /** With {@code has_nulls="infer"}, fastparquet stores a column's repetition type as a boolean, which Hardwood skips. */
+    private static List<SchemaElement> repairSchema(FileChannel input, List<SchemaElement> schema) throws IOException {
+        long footerEnd = input.size() - Integer.BYTES - MAGIC.length;
+        int footerLength = input.map(FileChannel.MapMode.READ_ONLY, footerEnd, Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt();
+        ByteBuffer footer = input.map(FileChannel.MapMode.READ_ONLY, footerEnd - footerLength, footerLength);
+        ThriftCompactReader elements = new ThriftCompactReader(footer);
+        skipToField(elements, SCHEMA_FIELD_ID);
+        elements.readListHeader();
+        List<SchemaElement> repaired = new ArrayList<>();
+        for (SchemaElement element : schema) {
+            int header = skipToField(new ThriftCompactReader(footer, elements.getBytesRead()), REPETITION_FIELD_ID);
+            elements.skipStruct();
+            RepetitionType repetition = element.repetitionType();
+            if (ThriftCompactReader.fieldId(header) == REPETITION_FIELD_ID
+                    && ThriftCompactReader.fieldType(header) == THRIFT_FALSE) {
+                repetition = RepetitionType.REQUIRED;
+            }
+            repaired.add(new SchemaElement(
+                    element.name(),
+                    element.type(),
+                    element.typeLength(),
+                    repetition,
+                    element.numChildren(),
+                    element.convertedType(),
+                    element.scale(),
+                    element.precision(),
+                    element.fieldId(),
+                    element.logicalType()));
+        }
+        return repaired;
+    }
+
+    /** Returns the header of the first field whose ID is at least {@code fieldId}. The struct must have one. */
+    private static int skipToField(ThriftCompactReader struct, int fieldId) {
+        int header = struct.readFieldHeader();
+        while (ThriftCompactReader.fieldId(header) < fieldId) {
+            struct.skipField(ThriftCompactReader.fieldType(header));
+            header = struct.readFieldHeader();
+        }
+        return header;
     }
 
     private static ColumnMetaData copyColumn(

@@ -65,7 +65,13 @@ record ParquetColumn(
             case INT32 ->
                 csv.appendInteger(isUnsigned ? Integer.toUnsignedLong(row.getInt(index)) : row.getInt(index), false);
             case INT64 -> csv.appendInteger(row.getLong(index), isUnsigned);
-            case TEXT -> csv.appendText(row.getBinary(index));
+            case TEXT -> {
+                if (isIdColumn) {
+                    csv.appendTextId(row.getBinary(index));
+                } else {
+                    csv.appendText(row.getBinary(index));
+                }
+            }
             case REPEATED_TEXT -> appendRepeatedText(row, csv);
             case FLOAT16, OTHER ->
                 csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));

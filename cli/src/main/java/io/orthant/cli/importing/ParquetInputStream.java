@@ -68,7 +68,8 @@ final class ParquetInputStream extends GeneratedInputStream {
             // The header also names the other columns, so that the response reports them as ignored.
             Stream.concat(readFields.stream(), fields.stream())
                     .distinct()
-                    .forEach(field -> csv.appendColumnName(field.name()));
+                    .forEach(field ->
+                            csv.appendColumnName(field.name(), ColumnSelection.isIdColumn(columns, field.name())));
             csv.endRow();
             readColumns = new ParquetColumn[readFields.size()];
             Arrays.setAll(

@@ -30,9 +30,9 @@ final class RepeatedHeaderCheck {
         }
     }
 
-    /** Quotes that the header lacks state that the row is data. Beside other columns, one name is an ordinary ID such as {@code user}. */
+    /** Beside other columns, one name is an ordinary ID such as {@code user}. */
     boolean isHeader(String userId, boolean isUserIdQuoted) {
-        return (!isUserIdQuoted || layout.hasQuotedHeader())
+        return !layout.isMarkedAsData(isUserIdQuoted)
                 && ((isUserIdAName && (hasOtherName || names.size() == 1))
                         || (userId.length() <= "user_ids".length()
                                 && StringLayoutCheck.HEADER.matcher(userId).matches()));

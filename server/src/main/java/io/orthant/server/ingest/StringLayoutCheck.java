@@ -47,9 +47,12 @@ final class StringLayoutCheck {
     /** Refuses a first row that could be a second line of the header. */
     static void checkFirstRow(TableLayout layout, String sample) throws InvalidImportException {
         String line = sample.lines().skip(layout.headerLineCount()).findFirst().orElse("");
-        List<String> fields = TableLayout.parseFirstRecord(line, layout.separator()).stream()
-                .filter(field -> !field.isBlank())
-                .toList();
+        List<String> row = TableLayout.parseFirstRecord(line, layout.separator());
+        if (layout.userIdColumn() < row.size()
+                && layout.isMarkedAsData(TableLayout.isQuotedIn(line, row.get(layout.userIdColumn())))) {
+            return;
+        }
+        List<String> fields = row.stream().filter(field -> !field.isBlank()).toList();
         if (!fields.isEmpty() && fields.stream().allMatch(TYPE_OR_RULE.asMatchPredicate())) {
             throw new InvalidImportException(
                     layout.headerLineCount() + 1,

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headerLineCount the lines before the first row: titles and the header, or 0 for a plain ID list
  * @param columnNames as the header spells them, up to the last column that has a name
- * @param hasQuotedHeader whether the header shows that the writer of the table quotes fields
+ * @param quotedColumns the columns whose names are quoted in the header
  * @param tagPrefixes for each column of {@code tag_columns}, by index, the start of its tags
  * @param isSingleLine whether the input is one line of comma-separated IDs
  */
@@ -29,7 +31,7 @@ record TableLayout(
         char separator,
         int headerLineCount,
         List<String> columnNames,
-        boolean hasQuotedHeader,
+        Set<Integer> quotedColumns,
         int userIdColumn,
         int tagColumn,
         Map<Integer, String> tagPrefixes,
@@ -103,7 +105,8 @@ record TableLayout(
         if (!needsHeader && idType == IdType.STRING) {
             StringLayoutCheck.checkPlainList(lines);
             char separator = usage == TableUsage.CSV_IMPORT ? ',' : '\t';
-            return new TableLayout(separator, 0, List.of("user_id"), false, 0, ABSENT, Map.of(), ABSENT, false, idType);
+            return new TableLayout(
+                    separator, 0, List.of("user_id"), Set.of(), 0, ABSENT, Map.of(), ABSENT, false, idType);
         }
         if (!needsHeader) {
             if (usage == TableUsage.CSV_IMPORT && GROUPED_DIGITS.matcher(sample).matches()) {
@@ -116,7 +119,7 @@ record TableLayout(
             boolean isSingleLine =
                     sample.contains(",") && sample.stripTrailing().lines().count() == 1;
             return new TableLayout(
-                    ',', 0, List.of("user_id"), false, 0, ABSENT, Map.of(), ABSENT, isSingleLine, idType);
+                    ',', 0, List.of("user_id"), Set.of(), 0, ABSENT, Map.of(), ABSENT, isSingleLine, idType);
         }
         throw new InvalidImportException("found no header with the column" + (hasTagParameter ? " " : "s ")
                 + columns.getIdColumnName()
@@ -141,6 +144,20 @@ record TableLayout(
     /** Returns whether the input is a plain list of string IDs, such as a text export, which has no quoting. No ID contains a tab. */
     boolean isVerbatim() {
         return headerLineCount == 0 && separator == '\t';
+    }
+
+    /** Returns whether the header shows that the writer of the table quotes fields. */
+    boolean hasQuotedHeader() {
+        return !quotedColumns.isEmpty();
+    }
+
+    /** Quotes that the name of the ID column lacks state that a row is data. */
+    boolean isMarkedAsData(boolean isUserIdQuoted) {
+        return isUserIdQuoted && !quotedColumns.contains(userIdColumn);
+    }
+
+    static boolean isQuotedIn(String line, String field) {
+        return !field.isEmpty() && line.contains('"' + field.replace("\"", "\"\"") + '"');
     }
 
     boolean isIgnored(int column) {
@@ -261,13 +278,16 @@ record TableLayout(
         int opColumn = findColumn(names, lineNumber, OP_NAMES);
         List<String> columnNames =
                 fields.stream().limit(names.size()).map(String::strip).toList();
-        boolean hasQuotedHeader =
-                String.join("\n", lines.subList(0, lineBreakCount + 1)).contains('"' + fields.get(userIdColumn) + '"');
+        String header = String.join("\n", lines.subList(0, lineBreakCount + 1));
+        Set<Integer> quotedColumns = IntStream.range(0, fields.size())
+                .filter(column -> isQuotedIn(header, fields.get(column)))
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet());
         return new TableLayout(
                 separator,
                 lineNumber + lineBreakCount,
                 columnNames,
-                hasQuotedHeader,
+                quotedColumns,
                 userIdColumn,
                 tagColumn,
                 tagPrefixes,

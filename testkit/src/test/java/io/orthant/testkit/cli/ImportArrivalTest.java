@@ -2,7 +2,6 @@ package io.orthant.testkit.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
@@ -47,7 +46,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The result of an import depends on its rows, and not on how they reach the cluster. */
@@ -376,28 +374,42 @@ class ImportArrivalTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void readsAParquetIdThatResemblesAHeader() {
-        assertLoads("id-like-header.parquet");
+    void readsAParquetIdThatResemblesAHeader() throws Exception {
+        assertThat(importParquet("id-like-header.parquet", "like-header", TableColumns.DEFAULT))
+                .containsExactlyInAnyOrder("like-header=alice", "like-header=userid");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void readsAFirstParquetIdThatResemblesAType() {
-        assertLoads("id-like-type.parquet");
+    void readsAFirstParquetIdThatResemblesAType() throws Exception {
+        assertThat(importParquet("id-like-type.parquet", "like-type", TableColumns.DEFAULT))
+                .containsExactlyInAnyOrder("like-type=long", "like-type=bob");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void readsAnInferredRequiredColumnOfFastparquet() {
-        assertLoads("required.parquet");
+    void readsParquetRowsThatResembleTheSyntaxOfATextTable() throws Exception {
+        assertThat(importParquet("id-like-syntax.parquet", "word", TableColumns.parse(null, "word")))
+                .containsExactlyInAnyOrder("word:text=---", "word:word=user_id", "word:x=(3 rows)", "word:a,b=bob");
     }
 
-    private static void assertLoads(String fileName) {
-        Path file = Path.of("src/test/resources/tables", fileName);
-        ImportSettings settings = new ImportSettings(null, "valid-parquet", "", TableColumns.DEFAULT, false, false, 8);
-        assertThatCode(() -> importPaths(CLIENTS.get(IdType.STRING), settings, file))
-                .doesNotThrowAnyException();
+    @Test
+    void readsAnInferredRequiredColumnOfFastparquet() throws Exception {
+        assertThat(importParquet("required.parquet", "infer_", TableColumns.parse(null, "infer_text,infer_flag")))
+                .containsExactlyInAnyOrder(
+                        "infer_text:a=1",
+                        "infer_text:b=3",
+                        "infer_flag:true=1",
+                        "infer_flag:false=2",
+                        "infer_flag:true=3");
+    }
+
+    /** Returns the pairs of the tags that start with {@code prefix}, which is the whole tag unless columns name it. */
+    private static Set<String> importParquet(String fileName, String prefix, TableColumns columns) throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.STRING);
+        importPaths(
+                client,
+                new ImportSettings(null, columns.hasTagColumns() ? null : prefix, "", columns, false, false, 8),
+                Path.of("src/test/resources/tables", fileName));
+        return listPairs(client, prefix, false);
     }
 
     @Test
