@@ -23,6 +23,11 @@ record Counter(int firstDigit, int digitCount, int overflow, long initialValue) 
         return new Counter(target, 2, target + 2, 0);
     }
 
+    /** Returns the count at which the counters overflow. */
+    int getThreshold() {
+        return (int) ((1L << digitCount) - initialValue);
+    }
+
     int getRegisterCount() {
         return digitCount + 1;
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Translates an expression into steps. Registers form a stack: a method that is given a register may also overwrite all
@@ -84,8 +85,13 @@ final class PlanCompiler {
         if (others.isEmpty() && tags.size() <= Clause.MAX_TAGS) {
             return new Clause(tags, List.of(), isExcluded);
         }
-        Function<List<TagKey>, Step> tagAdder =
-                group -> createUnionStep(new Clause(group, List.of(register), false), register);
+        Function<Clause, Step> tagAdder = group -> createUnionStep(
+                new Clause(
+                        group.tags(),
+                        Stream.concat(Stream.of(register), group.registers().stream())
+                                .toList(),
+                        false),
+                register);
         Expression first = others.stream()
                 .filter(term -> !(term instanceof Expression.TagMatcher))
                 .findFirst()
@@ -98,7 +104,7 @@ final class PlanCompiler {
         }
         for (Expression term : others) {
             if (term instanceof Expression.TagMatcher matcher) {
-                steps.add(new PatternStep(matcher, tagAdder));
+                steps.add(new PatternStep(matcher, 1, tagAdder));
             } else {
                 compileInto(term, register + 1);
                 steps.add(createUnionStep(Clause.ofRegisters(register, register + 1), register));
@@ -157,17 +163,18 @@ final class PlanCompiler {
             }
         }
         steps.add(counter.createAdditionStep(addition -> {
-            Function<List<TagKey>, Step> tagAdder = group -> addition.createStep(Clause.ofTags(group));
+            Function<Clause, Step> tagAdder = addition::createStep;
             List<Step> tagSteps = createGroupSteps(tags, tagAdder);
-            matchers.forEach(matcher -> tagSteps.add(new PatternStep(matcher, tagAdder)));
+            matchers.forEach(matcher -> tagSteps.add(new PatternStep(matcher, counter.getThreshold(), tagAdder)));
             return tagSteps;
         }));
     }
 
-    private static List<Step> createGroupSteps(List<TagKey> tags, Function<List<TagKey>, Step> stepFactory) {
+    private static List<Step> createGroupSteps(List<TagKey> tags, Function<Clause, Step> stepFactory) {
         List<Step> groupSteps = new ArrayList<>();
         for (int from = 0; from < tags.size(); from += Clause.MAX_TAGS) {
-            groupSteps.add(stepFactory.apply(tags.subList(from, Math.min(tags.size(), from + Clause.MAX_TAGS))));
+            groupSteps.add(stepFactory.apply(
+                    Clause.ofTags(tags.subList(from, Math.min(tags.size(), from + Clause.MAX_TAGS)))));
         }
         return groupSteps;
     }

@@ -7,7 +7,9 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.Scratch;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.RangeVersion;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The consecutive tiles that a pass is evaluating, and the registers that hold intermediate results for them. */
@@ -31,6 +33,10 @@ final class Window {
     private final int rangeTileCount;
     private final int maxTileCount;
     private final long registers;
+    private final int registerCount;
+
+    /** The addresses of the registers from {@link #registerCount} on, which are read-only and have all tiles of the range. */
+    private final List<Long> rangeRegisters = new ArrayList<>(0);
 
     /** The unread parts of the interval's rows, or null if the interval contains the range. */
     private final @Nullable Iterator<IdSet> maskParts;
@@ -44,6 +50,8 @@ final class Window {
     Window(Workspace workspace, RangeVersion version, IdInterval interval, int registerCount) {
         this.workspace = workspace;
         this.version = version;
+        this.registerCount = registerCount;
+        workspace.releaseColdCounts();
         rangeTileCount = version.getTileCount();
         maxTileCount = Math.clamp(Math.min(MAX_REGISTER_TILES / registerCount, rangeTileCount), 1, MAX_TILES);
         registerStride = (long) maxTileCount * Bitsets.BYTES + Scratch.PADDING_BYTES;
@@ -66,7 +74,15 @@ final class Window {
 
     /** Returns the address that row 0 of a register would have. Only the tiles of this window exist. */
     long locateRegister(int register) {
-        return locateTile(register, 0);
+        return register < registerCount ? locateTile(register, 0) : rangeRegisters.get(register - registerCount);
+    }
+
+    /** Makes {@code count} bitsets of the whole range readable as consecutive registers, and returns the first. */
+    int addRangeRegisters(long address, long strideBytes, int count) {
+        for (int index = 0; index < count; index++) {
+            rangeRegisters.add(address + index * strideBytes);
+        }
+        return registerCount + rangeRegisters.size() - count;
     }
 
     long locateTile(int register, int tile) {

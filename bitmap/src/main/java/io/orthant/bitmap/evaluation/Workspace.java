@@ -1,5 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
@@ -16,11 +17,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The memory and open tags of one evaluation, as stacks. Threads reuse workspaces, so that a count allocates little. Its own reservations are a stack too. */
 final class Workspace implements MemoryAccount {
     /** A state of the stacks. */
     record Mark(int operandCount, long scratchPosition, long reservedBytes) {}
+
+    private record PatternKey(Expression.TagMatcher matcher, int threshold) {}
 
     /** The Java heap of an operand, with its share of a union and a scan. */
     private static final int OPERAND_BYTES = 512;
@@ -62,6 +66,10 @@ final class Workspace implements MemoryAccount {
     /** The open operands that hold the only copy of a cold tag. Later operands of that tag share it. */
     private final Map<TagKey, Operand> coldOperands = new HashMap<>();
 
+    /** Those of the current pass. They outlive its steps, so they are on no stack. */
+    private final Map<PatternKey, ColdMatchCounts> coldCountsByPattern = new HashMap<>();
+
+    private long coldCountBytes;
     private MemoryAccount account = MemoryAccount.UNLIMITED;
     private long reservedBytes;
     private int operandCount;
@@ -81,6 +89,7 @@ final class Workspace implements MemoryAccount {
     /** Closes all tags, and gives this workspace to the calling thread. */
     void release() {
         closeOperands(0);
+        releaseColdCounts();
         if (operands.size() > MAX_POOLED_OPERANDS) {
             operands.clear();
         }
@@ -130,6 +139,34 @@ final class Workspace implements MemoryAccount {
         }
         operand.requestStart(prefetcher);
         return operand;
+    }
+
+    @Nullable
+    ColdMatchCounts findColdCounts(Expression.TagMatcher matcher, int threshold) {
+        return coldCountsByPattern.isEmpty() ? null : coldCountsByPattern.get(new PatternKey(matcher, threshold));
+    }
+
+    /** Returns null if new counts would exceed {@link ColdMatchCounts#MAX_TOTAL_BYTES}. */
+    @Nullable
+    ColdMatchCounts tryProvideColdCounts(Window window, Expression.TagMatcher matcher, int threshold) {
+        ColdMatchCounts counts = findColdCounts(matcher, threshold);
+        if (counts == null
+                && coldCountBytes + ColdMatchCounts.computeBytes(window, threshold)
+                        <= ColdMatchCounts.MAX_TOTAL_BYTES) {
+            counts = new ColdMatchCounts(window, account, threshold);
+            coldCountsByPattern.put(new PatternKey(matcher, threshold), counts);
+            coldCountBytes += counts.getByteCount();
+        }
+        return counts;
+    }
+
+    void releaseColdCounts() {
+        if (coldCountBytes > 0) {
+            prefetcher.reset();
+            coldCountsByPattern.values().forEach(ColdMatchCounts::release);
+            coldCountsByPattern.clear();
+            coldCountBytes = 0;
+        }
     }
 
     Mark createMark() {

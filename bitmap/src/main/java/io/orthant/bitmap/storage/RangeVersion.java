@@ -116,6 +116,16 @@ public final class RangeVersion {
         return getContent().hasTag(key);
     }
 
+    /** Returns whether the tag is cold, and the memory budget has no room for it. */
+    public boolean staysCold(TagKey key) {
+        return getContent().directory.getHandle(key) == Blocks.COLD && !content.heap.hasRoom();
+    }
+
+    /** Returns a tag's rows, including hidden ones, for use while this version is retained. A cold tag stays cold. */
+    public RowSet readRows(TagKey key) {
+        return getContent().readRows(key);
+    }
+
     /** Returns the whole seconds from the last add or replace of an existing tag to {@code clockMillis}, or one less. */
     public long getIdleSeconds(TagKey key, long clockMillis) {
         return Math.max(

@@ -134,9 +134,13 @@ public final class TagView implements AutoCloseable {
         return Entries.getTailRow(entry, index);
     }
 
+    /** Returns the Java heap that reading a cold tag takes in a range of {@code tileCount} tiles. */
+    public static long computeDecodingBytes(int tileCount) {
+        return LOAD_BYTES_PER_TILE * Math.min(RowSet.PART_TILES, tileCount);
+    }
+
     private long loadTag(RangeContent content, TagKey key, MemoryAccount account) {
-        long decodingBytes =
-                LOAD_BYTES_PER_TILE * Math.min(RowSet.PART_TILES, content.dictionary.getRowCount() / Blocks.TILE_ROWS);
+        long decodingBytes = computeDecodingBytes(content.dictionary.getRowCount() / Blocks.TILE_ROWS);
         account.reserveBytes(decodingBytes);
         long loaded = BlockCodec.encode(content.heap, content.readRows(key), account::reserveBytes);
         account.releaseBytes(decodingBytes);

@@ -10,15 +10,22 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.Stores;
+import io.orthant.bitmap.storage.TagKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How many bytes a count reads from the file of two evicted tags that do not fit in the memory budget. */
 class ColdTagLoadTest implements InputFile {
@@ -33,7 +40,7 @@ class ColdTagLoadTest implements InputFile {
     private long readByteCount;
 
     @BeforeEach
-    void addColdTags() throws IOException {
+    void addTags() {
         IdSet.Builder ids = new IdSet.Builder();
         LongStream.range(0, TILE_COUNT).forEach(ids::addFullChunk);
         store.apply(
@@ -44,6 +51,9 @@ class ColdTagLoadTest implements InputFile {
                     .toArray();
             Stores.apply(store, Kind.ADD, "t" + offset, userIds);
         }
+    }
+
+    private void saveAndEvictTags() throws IOException {
         Checkpoint checkpoint = store.beginCheckpoint(false);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         new CheckpointWriter(checkpoint, new PurgeState(0, false), Channels.newChannel(output)).writeFile(List.of(), 0);
@@ -54,14 +64,55 @@ class ColdTagLoadTest implements InputFile {
     }
 
     @Test
-    void unionLoadsEachTagOnce() {
+    void unionLoadsEachTagOnce() throws IOException {
         checkTagsAreLoadedOnce("t0 OR t1");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void patternLoadsEachTagOnce() {
+    void patternLoadsEachTagOnce() throws IOException {
         checkTagsAreLoadedOnce("ANY(t*)");
+    }
+
+    @Test
+    void thresholdOfAPatternLoadsEachTagOnce() throws IOException {
+        checkTagsAreLoadedOnce("AT_LEAST(2, t*, ALL)");
+    }
+
+    /** The counts of the cold tags saturate, and are added to those of resident tags and of other patterns. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 7, 8, 31, 32, 33, 64, 71})
+    void thresholdsOfColdPatternsMatchAModel(int threshold) throws IOException {
+        Random random = new Random(threshold);
+        long[] userIds = random.longs(0, (long) TILE_COUNT * IdSet.CHUNK_SIZE)
+                .distinct()
+                .limit(400)
+                .sorted()
+                .toArray();
+        Map<Long, Integer> tagCountsByUser = new HashMap<>();
+        IntConsumer addTag = tagIndex -> {
+            long[] members = LongStream.of(userIds)
+                    .filter(userId -> random.nextInt(100) < userId % 101)
+                    .toArray();
+            Stores.apply(store, Kind.ADD, "p" + tagIndex % 2 + ":" + tagIndex, members);
+            LongStream.of(members).forEach(userId -> tagCountsByUser.merge(userId, 1, Integer::sum));
+        };
+        IntStream.range(0, 140).forEach(addTag);
+        saveAndEvictTags();
+        IntStream.range(140, 145).forEach(addTag);
+        assertThat(store.getVersion().staysCold(TagKey.of("p0:0"))).isTrue();
+        assertThat(store.getVersion().staysCold(TagKey.of("p0:140"))).isFalse();
+        long expectedCount = tagCountsByUser.values().stream()
+                .filter(count -> count >= threshold)
+                .count();
+
+        for (String template : List.of(
+                "AT_LEAST(%d, p*)",
+                "AT_LEAST(%d, p0:*, p1:0 TO p1:999)",
+                "AT_LEAST(%1$d, p*) AND ANY(p*) AND AT_LEAST(%1$d, p*, absent)")) {
+            assertThat(Stores.count(store.getVersion(), template.formatted(threshold)))
+                    .as(template)
+                    .isEqualTo(expectedCount);
+        }
     }
 
     @Override
@@ -78,7 +129,8 @@ class ColdTagLoadTest implements InputFile {
     @Override
     public void close() {}
 
-    private void checkTagsAreLoadedOnce(String expression) {
+    private void checkTagsAreLoadedOnce(String expression) throws IOException {
+        saveAndEvictTags();
         assertThat(Stores.count(store.getVersion(), expression)).isEqualTo(2L * TILE_COUNT * USERS_PER_TILE);
         assertThat((double) readByteCount / fileContent.length)
                 .as("loads per tag")
