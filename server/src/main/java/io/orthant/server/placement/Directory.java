@@ -37,6 +37,9 @@ final class Directory {
     /** The highest version with which the cluster has listed this process's address for its node, or 0. */
     private long acceptedAddressVersion;
 
+    /** This node's record before the last renewal by {@link #refreshOwnRecord}. */
+    private @Nullable MemberRecord replacedOwnRecord;
+
     /** Rises with the changes that a restart cannot do without: members and metadata. */
     private long membershipVersion;
 
@@ -146,8 +149,16 @@ final class Directory {
         }
         MemberRecord renewed = new MemberRecord(self, ((known.version() >> Integer.SIZE) + 1) << Integer.SIZE);
         // A copy that is cut off renews its record too, so the record counts as accepted only once a peer returns it.
+        replacedOwnRecord = known;
         storeMembers(List.of(renewed));
         return renewed;
+    }
+
+    /** Returns {@code record}, or its predecessor if it is a renewal that no peer has returned. */
+    MemberRecord getAcceptedRecord(MemberRecord record) {
+        return replacedOwnRecord != null && record.node().equals(self) && record.version() > acceptedAddressVersion
+                ? replacedOwnRecord
+                : record;
     }
 
     /** Returns the changes that the sender of {@code request} has not received from this process. */

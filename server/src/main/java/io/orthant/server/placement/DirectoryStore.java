@@ -153,8 +153,10 @@ final class DirectoryStore {
     private StoredDirectory captureDirectory() {
         markSaved();
         DirectoryDelta delta = directory.createFullDelta();
-        // No merge takes a record of version 0. It keeps this address also before the controller has published it.
         List<MemberRecord> members = new ArrayList<>(delta.members());
+        // The next start takes every stored record as accepted.
+        members.replaceAll(directory::getAcceptedRecord);
+        // No merge takes a record of version 0. It keeps this address also before the controller has published it.
         members.add(new MemberRecord(directory.getSelf(), 0));
         return new StoredDirectory(
                 new Identity(clusterId, environment.nodeId()),

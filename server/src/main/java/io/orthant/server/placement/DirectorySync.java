@@ -242,6 +242,11 @@ final class DirectorySync {
     }
 
     private void handlePeerReply(String senderNodeId, DirectoryReply reply) {
+        // Neither this process nor another one with its node ID can confirm a record that this node has issued for
+        // itself.
+        if (senderNodeId.equals(environment.nodeId())) {
+            return;
+        }
         Route previous = directory.getRoutes().findSystemRoute();
         directory.mergeDelta(reply.delta());
         Cursor cursor = reply.delta().cursor();

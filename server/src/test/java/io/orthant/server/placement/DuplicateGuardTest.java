@@ -2,8 +2,11 @@ package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.placement.PlacementMessages.Cursor;
+import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
 import io.orthant.server.placement.PlacementMessages.MemberRecord;
+import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -80,6 +83,45 @@ class DuplicateGuardTest {
         directory.mergeMembers(List.of(renewed));
         deliverNotice(5L);
         assertThat(hasStopped).isFalse();
+    }
+
+    @Test
+    void renewedRecordDoesNotCountWhenTheProcessPullsItFromItself() {
+        Environment environment = process.getEnvironment();
+        Membership membership = new Membership(
+                environment,
+                transport,
+                new ReplicaHost(environment, transport, false),
+                directory,
+                new DirectoryStore(environment, directory),
+                List.of());
+        new DirectorySync(environment, transport, directory, membership, List::of).start();
+        mergeRecord(OTHER_ADDRESS, 5);
+        directory.refreshOwnRecord();
+        transport.send("n0", Lane.INTERACTIVE, new DirectoryRequest(Cursor.NONE, 0));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        deliverNotice(5L);
+
+        assertThat(hasStopped).isTrue();
+    }
+
+    @Test
+    void renewedRecordCountsAfterARestartOnlyIfAPeerHasReturnedIt() {
+        mergeRecord(OTHER_ADDRESS, 5);
+        MemberRecord renewed = directory.refreshOwnRecord();
+        assertThat(saveAndLoadDirectory().getAcceptedAddressVersion()).isZero();
+
+        directory.mergeMembers(List.of(renewed));
+        assertThat(saveAndLoadDirectory().getAcceptedAddressVersion()).isEqualTo(renewed.version());
+    }
+
+    private Directory saveAndLoadDirectory() {
+        new DirectoryStore(process.getEnvironment(), directory).saveIdentity(1, () -> {});
+        simulation.runFor(Duration.ofSeconds(1));
+        Directory loaded = new Directory(createNode(ADDRESS), 2, transport);
+        new DirectoryStore(process.getEnvironment(), loaded).load();
+        return loaded;
     }
 
     private void mergeRecord(String address, long version) {
