@@ -526,6 +526,10 @@ public final class ReplicaHost implements ReplicaRegistry {
     private void handleEnvelope(String senderNodeId, Envelope envelope) {
         long rangeId = envelope.rangeId();
         Replica replica = replicas.get(rangeId);
+        if (envelope.message() instanceof RaftMessage.Append
+                && (replica == null || replica.getRaft().isRecovering())) {
+            snapshotReceiver.recordLeaderContact(rangeId, senderNodeId);
+        }
         if (replica != null && replica.getRaft().getReplicaId() == envelope.recipientId()) {
             if (envelope.message() instanceof RaftMessage.Append) {
                 // The leader relies on the response, also on one that needs no write.

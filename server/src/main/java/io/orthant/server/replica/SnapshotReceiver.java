@@ -13,6 +13,7 @@ import io.orthant.server.transport.Transport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,10 +37,16 @@ final class SnapshotReceiver {
     private static final int MAX_RETRY_COUNT = 6;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** Ten heartbeats. */
+    private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record LeaderContact(String nodeId, long receivedNanos) {}
+
     private final ReplicaRegistry host;
     private final SnapshotInstaller installer;
     private final Environment environment;
     private final Map<Long, Transfer> transfers = new TreeMap<>();
+    private final Map<Long, LeaderContact> leaderContactsByRangeId = new HashMap<>();
     private long nextRequestNanos;
     private long nextWarningNanos;
 
@@ -51,18 +58,36 @@ final class SnapshotReceiver {
         nextWarningNanos = nextRequestNanos;
     }
 
+    /** Notes an append for a replica that is missing or recovering. */
+    void recordLeaderContact(long rangeId, String leaderNodeId) {
+        leaderContactsByRangeId.put(
+                rangeId, new LeaderContact(leaderNodeId, environment.loop().getNanoTime()));
+    }
+
     void handleOffer(String senderNodeId, SnapshotOffer offer) {
         long rangeId = offer.image().descriptor().getRangeId();
         host.getStore().releaseOutdatedReplica(offer.image().descriptor());
         if (!transfers.containsKey(rangeId)
                 && transfers.size() < MAX_TRANSFER_COUNT
                 && installer.needsSnapshot(offer)
+                && !awaitsOtherSender(rangeId, senderNodeId)
                 && hasSpaceFor(offer.image())) {
             Transfer transfer = new Transfer(senderNodeId, offer);
             transfers.put(rangeId, transfer);
             transfer.scheduleKeepalive();
             transfer.advance();
         }
+    }
+
+    /**
+     * While a range has a leader, only its image creates a replica. Another sender's may be of an abandoned history, and would be
+     * discarded and fetched again for as long as that sender is the quicker one.
+     */
+    private boolean awaitsOtherSender(long rangeId, String senderNodeId) {
+        long nowNanos = environment.loop().getNanoTime();
+        leaderContactsByRangeId.values().removeIf(contact -> nowNanos - contact.receivedNanos() > LEADER_TIMEOUT_NANOS);
+        LeaderContact contact = leaderContactsByRangeId.get(rangeId);
+        return contact != null && !contact.nodeId().equals(senderNodeId) && host.findReplica(rangeId) == null;
     }
 
     /** The sender repeats its offer. A lagging replica needs no memory beyond what its leader has admitted for it. */

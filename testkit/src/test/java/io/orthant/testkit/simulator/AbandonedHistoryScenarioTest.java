@@ -13,6 +13,8 @@ import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
@@ -135,6 +137,37 @@ class AbandonedHistoryScenarioTest {
         cluster.getNode("n1").restart(true);
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(cluster.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNull();
+    }
+
+    @Test
+    void replacedNodeDoesNotKeepAnEmptyOneOutOfSync() {
+        rollBackSecondNode(() -> addUsers(1));
+        acceptRollback();
+        cluster.addNode();
+        simulation.runFor(Duration.ofSeconds(5));
+        for (long rangeId : List.of(RangeDescriptor.SYSTEM_RANGE_ID, 0L)) {
+            awaitResult(getCore("n2").getAdmin().move(rangeId, "n1", "n4", Scenario.TIMEOUT));
+        }
+        addUsers(2);
+        // Within a minute of its start, n1 has an image of its history.
+        simulation.getNetwork().isolateNode("n1");
+        cluster.getNode("n1").start();
+        simulation.runFor(Duration.ofSeconds(65));
+
+        cluster.getNode("n3").getMachine().killProcess();
+        getDisk("n3").deleteAllFiles();
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation.getNetwork().healLinks();
+        simulation
+                .getNetwork()
+                .setInterceptor(
+                        (senderNodeId, _, message) -> message instanceof ChunkResponse && !senderNodeId.equals("n1")
+                                ? Duration.ofSeconds(2).toNanos()
+                                : 0);
+        cluster.getNode("n3").restart(true);
+
+        waitUntilRecovered();
+        assertThat(awaitResult(listUsers("n3"))).containsExactly(2);
     }
 
     @Test
