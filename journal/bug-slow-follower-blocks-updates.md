@@ -26,3 +26,5 @@ ends only in a pause of the updates, or at its next attempt 30 minutes later.
 ## Tests
 
 `RebuildUnderLoadTest.smallUpdatesContinueWhileLargeOnesAreRefused` and `memberThatFallsBehindAgainDelaysNoFurtherUpdates` fail without the fix.
+
+bug-rebuild-needs-throttling.md removed the throttle.

@@ -124,6 +124,19 @@ public final class Leader implements Role {
         return (progress == null ? node.getCommitIndex() : progress.promisedIndex) >= index;
     }
 
+    /** Returns the index through which another member is known to have the log. */
+    public long getMatchIndex(int replicaId) {
+        return Objects.requireNonNull(progresses.get(replicaId)).matchIndex;
+    }
+
+    /** Lets the member catch up from {@code entries}, which the owner extends whenever it trims the log. Null ends that. */
+    public void setSpilledEntries(int replicaId, @Nullable SpilledEntries entries) {
+        Progress progress = progresses.get(replicaId);
+        if (progress != null) {
+            progress.spilledEntries = entries;
+        }
+    }
+
     public boolean needsSnapshot(int replicaId) {
         Progress progress = progresses.get(replicaId);
         return progress != null && progress.needsSnapshot && isLive(replicaId);
@@ -230,12 +243,13 @@ public final class Leader implements Role {
                         : response.rejectedIndex() <= progress.matchIndex)) {
             return;
         }
-        if (response.rejectedIndex() <= log.getBaseIndex()) {
+        long baseIndex = getBaseIndex(progress);
+        if (response.rejectedIndex() <= baseIndex) {
             progress.isProbing = true;
             progress.needsSnapshot = true;
-            progress.nextIndex = log.getBaseIndex() + 1;
+            progress.nextIndex = baseIndex + 1;
         } else {
-            progress.restartProbe(Math.max(response.hintIndex(), log.getBaseIndex()) + 1);
+            progress.restartProbe(Math.max(response.hintIndex(), baseIndex) + 1);
         }
     }
 
@@ -271,19 +285,34 @@ public final class Leader implements Role {
     }
 
     private void replicate(int replicaId, Progress progress) {
-        if (progress.nextIndex <= log.getBaseIndex()) {
-            progress.restartProbe(log.getBaseIndex() + 1);
+        if (progress.nextIndex <= getBaseIndex(progress)) {
+            progress.restartProbe(getBaseIndex(progress) + 1);
         }
         boolean isStreaming = !progress.isProbing && progress.silentTicks < LIVE_TICKS;
         long sendableIndex = getSendableIndex(replicaId, progress);
-        while (isStreaming
-                && progress.nextIndex <= sendableIndex
-                && log.getBytesBetween(progress.matchIndex, progress.nextIndex - 1) < MAX_IN_FLIGHT_BYTES) {
-            sendAppend(replicaId, progress, log.getEntries(progress.nextIndex, sendableIndex, MAX_APPEND_BYTES));
+        while (isStreaming && progress.nextIndex <= sendableIndex && getInFlightBytes(progress) < MAX_IN_FLIGHT_BYTES) {
+            List<Entry> entries = progress.nextIndex > log.getBaseIndex()
+                    ? log.getEntries(progress.nextIndex, sendableIndex, MAX_APPEND_BYTES)
+                    : Objects.requireNonNull(progress.spilledEntries).pollEntries(progress.nextIndex);
+            if (entries.isEmpty()) {
+                break;
+            }
+            sendAppend(replicaId, progress, entries);
         }
         if (progress.isHeartbeatDue || (isStreaming && progress.needsCommitIndex(node.getCommitIndex()))) {
             sendAppend(replicaId, progress, List.of());
         }
+    }
+
+    /** Returns the index after which the entries can be sent to the member. */
+    private long getBaseIndex(Progress progress) {
+        return progress.spilledEntries == null ? log.getBaseIndex() : progress.spilledEntries.getBaseIndex();
+    }
+
+    private long getInFlightBytes(Progress progress) {
+        SpilledEntries spilled = progress.spilledEntries;
+        return log.getBytesBetween(progress.matchIndex, progress.nextIndex - 1)
+                + (spilled == null ? 0 : spilled.getBytesBetween(progress.matchIndex, progress.nextIndex - 1));
     }
 
     /** Withholds entries until the leader has fsynced them, if the member then needs no second message to commit them. */
@@ -307,6 +336,9 @@ public final class Leader implements Role {
 
     private void sendAppend(int replicaId, Progress progress, List<Entry> entries) {
         long previousIndex = progress.nextIndex - 1;
+        long previousTerm = previousIndex >= log.getBaseIndex()
+                ? log.getTerm(previousIndex)
+                : Objects.requireNonNull(progress.spilledEntries).getTerm(previousIndex);
         long conditionalCommitIndex =
                 canInferCommit(replicaId, progress) ? node.getDurability().getDurableIndex() : 0;
         RecoveryGrant grant = progress.recoveryNonce != 0 && progress.isTrusted()
@@ -317,7 +349,7 @@ public final class Leader implements Role {
                 new Append(
                         node.getTerm(),
                         previousIndex,
-                        log.getTerm(previousIndex),
+                        previousTerm,
                         entries,
                         node.getCommitIndex(),
                         conditionalCommitIndex,

@@ -1,5 +1,7 @@
 package io.orthant.raft;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a leader knows about one other member. */
 final class Progress {
     /** The value of {@code silentTicks} before the first response. */
@@ -38,6 +40,10 @@ final class Progress {
     long recoveryIndex;
     /** The round that a majority must echo before the recovering member counts; 0 once it has. */
     long unconfirmedRound;
+
+    /** Extends the log backward for this member. */
+    @Nullable
+    SpilledEntries spilledEntries;
 
     Progress(long nextIndex) {
         this.nextIndex = nextIndex;

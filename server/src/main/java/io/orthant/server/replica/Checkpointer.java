@@ -34,6 +34,7 @@ final class Checkpointer {
     private final ReplicaRegistry host;
     private final Environment environment;
     private final MemoryBudget memory;
+    private final LogHolds logHolds;
     private final int maxRunningCount;
     private final Set<Replica> running = new HashSet<>();
 
@@ -51,6 +52,7 @@ final class Checkpointer {
         this.host = host;
         this.environment = environment;
         this.memory = memory;
+        logHolds = new LogHolds(host, environment, memory);
         // At least two, so that a long compaction does not hold up the checkpoints that release memory.
         maxRunningCount = Math.clamp(environment.workers().getParallelism() / 2, 2, 4);
         creationNanos = environment.loop().getNanoTime();
@@ -59,7 +61,7 @@ final class Checkpointer {
     }
 
     LogHolds getLogHolds() {
-        return memory.getLogHolds();
+        return logHolds;
     }
 
     /** Asks for an image of the replica's current state: a right half's first, or one to send as a snapshot. */
@@ -133,7 +135,7 @@ final class Checkpointer {
     }
 
     private void trimLogs() {
-        memory.getLogHolds().updateHolds(host, environment.loop().getNanoTime());
+        logHolds.updateHolds(environment.loop().getNanoTime());
         long dirtyBytes = 0;
         long retainedBytes = 0;
         long stalledBytes = 0;
@@ -141,7 +143,7 @@ final class Checkpointer {
         List<ProducerTable> producerTables = new ArrayList<>();
         for (Replica replica : host.getReplicas()) {
             RaftNode raft = replica.getRaft();
-            raft.getLog().trimPrefix(Math.min(replica.getPersistence().getImageIndex(), raft.getRetainIndex()));
+            logHolds.trimLog(replica, Math.min(replica.getPersistence().getImageIndex(), raft.getRetainIndex()));
             dirtyBytes += replica.getDirtyBytes();
             stalledBytes += replica.getStalledBytes();
             retainedBytes += getRetainedBytes(replica);
@@ -156,17 +158,14 @@ final class Checkpointer {
         while (retainedBytes > memory.getRetentionLimit()) {
             Replica largest = Collections.max(host.getReplicas(), Comparator.comparingLong(this::getRetainedBytes));
             retainedBytes -= getRetainedBytes(largest);
-            largest.getRaft().getLog().trimPrefix(getTrimLimit(largest));
+            logHolds.trimLog(largest, largest.getPersistence().getImageIndex());
         }
     }
 
     private long getRetainedBytes(Replica replica) {
-        return replica.getRaft().getLog().getBytesBetween(0, getTrimLimit(replica));
-    }
-
-    private long getTrimLimit(Replica replica) {
-        return Math.min(
-                replica.getPersistence().getImageIndex(), memory.getLogHolds().getTrimLimit(replica.getRangeId()));
+        return replica.getRaft()
+                .getLog()
+                .getBytesBetween(0, replica.getPersistence().getImageIndex());
     }
 
     /** One checkpoint at a time spreads the cost of a log rotation. */

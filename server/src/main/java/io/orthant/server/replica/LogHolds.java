@@ -1,140 +1,192 @@
 package io.orthant.server.replica;
 
+import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.orthant.server.runtime.Environment;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the entries after the image that a member is fetching, without which it would need another snapshot. If they outgrow
- * their limit, a first transfer loses them. A repeated one keeps them and its range throttles large updates, so that the rebuild ends.
- * A member that is slower than the updates would do so forever, so only one of its transfers may within {@link #BACKOFF_NANOS}.
+ * Keeps the entries after the image that a member fetches until that member is in sync, since it would otherwise need another
+ * snapshot. Those that the leader trims from its log go to a {@link LogSpill}, so a hold needs no heap and delays no update.
  */
 final class LogHolds {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogHolds.class);
 
-    /** After the last request of its transfer, the member receives the entries. */
+    /** A hold ends once its member has neither requested a chunk nor stored an entry for this long. */
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** A member that has failed delays updates for at most this long. */
-    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A link that is faster than the updates carries the files before the updates reach their size. The rest covers the load. */
+    private static final int MAX_SPILL_BYTES_PER_FILE_BYTE = 2;
 
-    private static final long BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(30);
+    /** Each takes a file descriptor. */
+    private static final int MAX_FILE_COUNT = 1024;
 
-    /** Updates up to this size are never throttled. */
-    private static final int MAX_EXEMPT_BYTES = 4 << 10;
-
-    /** Throttled updates fill the slack above the limit in this time. */
-    private static final long SLACK_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-    private record ThrottlingTransfer(long transferId, long lastThrottledNanos) {}
-
-    private record Recipient(long rangeId, int replicaId) {}
+    private record Recipient(Leader leader, int replicaId) {}
 
     private static final class Hold {
-        final long transferId;
-        final long imageIndex;
-        final boolean isRepeated;
-        long requestNanos;
+        final Replica replica;
+        long transferId;
+        long imageIndex;
+        long matchIndex;
+        long activeNanos;
 
-        Hold(long transferId, long imageIndex, boolean isRepeated) {
-            this.transferId = transferId;
-            this.imageIndex = imageIndex;
-            this.isRepeated = isRepeated;
+        @Nullable
+        LogSpill spill;
+
+        Hold(Replica replica) {
+            this.replica = replica;
+        }
+
+        /** The member has or is fetching the state at this index. */
+        long getStartIndex() {
+            return Math.max(imageIndex, matchIndex);
         }
     }
 
-    private final long limitBytes;
+    private final ReplicaRegistry host;
+    private final Environment environment;
+    private final MemoryBudget memory;
     private final Map<Recipient, Hold> holds = new LinkedHashMap<>();
-    private final Map<Long, Long> heldIndexesByRangeId = new HashMap<>();
-    private final Set<Long> throttledRangeIds = new HashSet<>();
-    private final Map<Recipient, ThrottlingTransfer> throttlingTransfers = new HashMap<>();
-    private final Map<Long, Long> nextAdmissionNanosByRangeId = new HashMap<>();
 
-    LogHolds(long limitBytes) {
-        this.limitBytes = limitBytes;
+    LogHolds(ReplicaRegistry host, Environment environment, MemoryBudget memory) {
+        this.host = host;
+        this.environment = environment;
+        this.memory = memory;
     }
 
     /** @param imageIndex that of the last offer to the member */
     void recordChunkRequest(long rangeId, int replicaId, long transferId, long imageIndex, long nowNanos) {
-        Hold current = holds.compute(
-                new Recipient(rangeId, replicaId),
-                (_, hold) -> hold != null && hold.transferId == transferId
-                        ? hold
-                        : new Hold(transferId, imageIndex, hold != null));
-        current.requestNanos = nowNanos;
-    }
-
-    /** Returns the index through which the range's log may be trimmed. */
-    long getTrimLimit(long rangeId) {
-        return heldIndexesByRangeId.getOrDefault(rangeId, Long.MAX_VALUE);
-    }
-
-    /** Returns whether the range may propose the update now, and if so charges it to the throttled rate. */
-    boolean tryAdmitUpdate(long rangeId, int updateBytes, long nowNanos) {
-        if (!throttledRangeIds.contains(rangeId) || updateBytes <= MAX_EXEMPT_BYTES) {
-            return true;
+        Replica replica = host.findReplica(rangeId);
+        Leader leader = replica == null ? null : replica.getRaft().getLeaderRole();
+        if (replica == null || leader == null) {
+            return;
         }
-        if (nowNanos - nextAdmissionNanosByRangeId.getOrDefault(rangeId, nowNanos) < 0) {
+        Hold hold = holds.computeIfAbsent(new Recipient(leader, replicaId), _ -> new Hold(replica));
+        if (hold.transferId != transferId) {
+            hold.transferId = transferId;
+            hold.imageIndex = imageIndex;
+        }
+        hold.activeNanos = nowNanos;
+    }
+
+    /** Must precede the calls of {@link #trimLog} in the same loop task. */
+    void updateHolds(long nowNanos) {
+        for (Map.Entry<Recipient, Hold> entry : List.copyOf(holds.entrySet())) {
+            if (!updateHold(entry.getKey(), entry.getValue(), nowNanos)) {
+                closeSpill(entry.getKey(), entry.getValue());
+                holds.remove(entry.getKey());
+            }
+        }
+    }
+
+    /** Drops the entries through {@code index} from the heap, and spills those that a member needs. */
+    void trimLog(Replica replica, long index) {
+        RaftLog log = replica.getRaft().getLog();
+        if (index > log.getBaseIndex()) {
+            holds.forEach((recipient, hold) -> {
+                if (hold.replica.equals(replica)) {
+                    spillEntries(recipient, hold, index);
+                }
+            });
+            log.trimPrefix(index);
+        }
+    }
+
+    /** Returns whether the member still needs the hold. */
+    private boolean updateHold(Recipient recipient, Hold hold, long nowNanos) {
+        Leader leader = recipient.leader();
+        RaftLog log = hold.replica.getRaft().getLog();
+        if (hold.replica.isClosed()
+                || !leader.equals(hold.replica.getRaft().getLeaderRole())
+                || log.getLatestConfiguration().findMember(recipient.replicaId()) == null) {
             return false;
         }
-        nextAdmissionNanosByRangeId.put(rangeId, nowNanos + (long) (SLACK_NANOS * (2.0 * updateBytes / limitBytes)));
-        return true;
-    }
-
-    void updateHolds(ReplicaRegistry host, long nowNanos) {
-        heldIndexesByRangeId.clear();
-        throttledRangeIds.clear();
-        throttlingTransfers.values().removeIf(transfer -> nowNanos - transfer.lastThrottledNanos() > BACKOFF_NANOS);
-        long heldBytes = 0;
-        for (Recipient recipient : holds.keySet().toArray(Recipient[]::new)) {
-            Hold hold = holds.get(recipient);
-            Replica replica = host.findReplica(recipient.rangeId());
-            Leader leader = replica == null ? null : replica.getRaft().getLeaderRole();
-            if (hold == null
-                    || replica == null
-                    || leader == null
-                    || nowNanos - hold.requestNanos > EXPIRY_NANOS
-                    || leader.hasCommitted(
-                            recipient.replicaId(), replica.getPersistence().getImageIndex())) {
-                holds.remove(recipient);
-                continue;
-            }
-            RaftLog log = replica.getRaft().getLog();
-            // The base also passes the image as the member catches up.
-            if (log.getBaseIndex() > Math.max(hold.imageIndex, replica.getRaft().getRetainIndex())) {
-                continue;
-            }
-            long byteCount = log.getBytesBetween(hold.imageIndex, log.getLastIndex());
-            boolean isOverLimit = heldBytes + byteCount > limitBytes;
-            boolean isProgressing =
-                    nowNanos - hold.requestNanos < SILENCE_NANOS || leader.isLive(recipient.replicaId());
-            // The slack covers the throttled updates, and a pause of the member, such as the fsync of its first image.
-            boolean isWithinSlack = heldBytes + byteCount <= limitBytes * 3 / 2;
-            ThrottlingTransfer previous = throttlingTransfers.get(recipient);
-            boolean mayThrottle = hold.isRepeated && (previous == null || previous.transferId() == hold.transferId);
-            if (!isOverLimit || (mayThrottle && isWithinSlack)) {
-                heldBytes += byteCount;
-                heldIndexesByRangeId.merge(recipient.rangeId(), hold.imageIndex, Math::min);
-                if (isOverLimit && isProgressing) {
-                    throttledRangeIds.add(recipient.rangeId());
-                    throttlingTransfers.put(recipient, new ThrottlingTransfer(hold.transferId, nowNanos));
-                    if (previous == null) {
-                        LOGGER.warn(
-                                "Range {} throttles updates above {} bytes until its replica {} has caught up after a repeated snapshot",
-                                replica.getDescriptor().interval(),
-                                MAX_EXEMPT_BYTES,
-                                recipient.replicaId());
-                    }
-                }
+        long matchIndex = leader.getMatchIndex(recipient.replicaId());
+        if (matchIndex > hold.matchIndex) {
+            hold.activeNanos = nowNanos;
+        }
+        hold.matchIndex = matchIndex;
+        LogSpill spill = hold.spill;
+        if (spill != null) {
+            if (hold.getStartIndex() >= log.getBaseIndex()) {
+                closeSpill(recipient, hold);
+            } else if (spill.getFailure() != null || memory.isDiskLow()) {
+                abortSpill(
+                        recipient, hold, memory.isDiskLow() ? "the disk is low" : String.valueOf(spill.getFailure()));
+            } else {
+                spill.trimPrefix(hold.getStartIndex());
             }
         }
-        nextAdmissionNanosByRangeId.keySet().retainAll(throttledRangeIds);
+        boolean hasCaughtUp =
+                hold.spill == null && matchIndex >= hold.imageIndex && leader.isInSync(recipient.replicaId());
+        return !hasCaughtUp && nowNanos - hold.activeNanos <= EXPIRY_NANOS;
+    }
+
+    private void spillEntries(Recipient recipient, Hold hold, long throughIndex) {
+        RaftLog log = hold.replica.getRaft().getLog();
+        long startIndex = hold.getStartIndex();
+        if (startIndex >= throughIndex || (hold.spill == null && startIndex < log.getBaseIndex())) {
+            return;
+        }
+        String exceededLimit = findExceededLimit(hold, log.getBytesBetween(startIndex, throughIndex));
+        if (exceededLimit != null) {
+            abortSpill(recipient, hold, exceededLimit);
+            return;
+        }
+        if (hold.spill == null) {
+            hold.spill = new LogSpill(environment, startIndex, log.getTerm(startIndex), hold.replica::scheduleFlush);
+            recipient.leader().setSpilledEntries(recipient.replicaId(), hold.spill);
+        }
+        hold.spill.appendEntries(
+                log, throughIndex, host.getStore().getSegmentFiles().createName(hold.replica.getRangeId()));
+    }
+
+    private @Nullable String findExceededLimit(Hold hold, long addedBytes) {
+        long unwrittenBytes = 0;
+        int fileCount = 0;
+        for (Hold other : holds.values()) {
+            if (other.spill != null) {
+                unwrittenBytes += other.spill.getUnwrittenBytes();
+                fileCount += other.spill.getFileCount();
+            }
+        }
+        long fileBytes = hold.replica.getPersistence().getFiles().stream()
+                .mapToLong(SegmentFile::getByteCount)
+                .sum();
+        long maxBytes = MAX_SPILL_BYTES_PER_FILE_BYTE * fileBytes + environment.heapBytes();
+        if (hold.spill != null && hold.spill.getBytesBetween(0, Long.MAX_VALUE) + addedBytes > maxBytes) {
+            return "it is more than " + maxBytes + " bytes of updates behind";
+        }
+        if (unwrittenBytes > 0 && unwrittenBytes + addedBytes > memory.getUnwrittenSpillLimit()) {
+            return unwrittenBytes + " bytes of earlier entries are not written yet";
+        }
+        if (fileCount >= MAX_FILE_COUNT) {
+            return fileCount + " files of entries are open";
+        }
+        return memory.hasSpareDiskSpaceFor(unwrittenBytes + addedBytes) ? null : "the disk is low";
+    }
+
+    private static void abortSpill(Recipient recipient, Hold hold, String reason) {
+        LOGGER.warn(
+                "Replica {} of range {} will need another snapshot, because this node cannot keep the entries for it: {}",
+                recipient.replicaId(),
+                hold.replica.getDescriptor().interval(),
+                reason);
+        closeSpill(recipient, hold);
+    }
+
+    private static void closeSpill(Recipient recipient, Hold hold) {
+        if (hold.spill != null) {
+            recipient.leader().setSpilledEntries(recipient.replicaId(), null);
+            hold.spill.close();
+            hold.spill = null;
+        }
     }
 }

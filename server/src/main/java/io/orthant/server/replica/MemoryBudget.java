@@ -21,7 +21,6 @@ final class MemoryBudget {
     private final ProducerBudget producerBudget;
     private final TagBudget tagBudget;
     private final DeltaBudget deltaBudget;
-    private final LogHolds logHolds;
     private final LimitExchange limitExchange = new LimitExchange(this);
     private long usedBytes;
     private long stalledBytes;
@@ -32,7 +31,6 @@ final class MemoryBudget {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
         producerBudget = new ProducerBudget(heapBytes);
         tagBudget = new TagBudget(heapBytes);
-        logHolds = new LogHolds(this.heapBytes / 6);
         deltaBudget = new DeltaBudget(this.heapBytes / 6);
     }
 
@@ -63,8 +61,9 @@ final class MemoryBudget {
         return tagBudget;
     }
 
-    LogHolds getLogHolds() {
-        return logHolds;
+    /** The heap of the trimmed entries that may wait for their write to a {@link LogSpill}. */
+    long getUnwrittenSpillLimit() {
+        return heapBytes / 4;
     }
 
     LimitExchange getLimitExchange() {
@@ -96,6 +95,11 @@ final class MemoryBudget {
     /** Returns whether files of {@code byteCount} would leave space for the log. */
     boolean hasDiskSpaceFor(long byteCount) {
         return freeDiskBytes - byteCount >= getLowDiskBytes() / 2;
+    }
+
+    /** Returns whether files of {@code byteCount} would leave so much space that bulk writes go on. */
+    boolean hasSpareDiskSpaceFor(long byteCount) {
+        return freeDiskBytes - byteCount >= getLowDiskBytes();
     }
 
     private long getLowDiskBytes() {

@@ -271,9 +271,6 @@ final class Proposer {
         // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
         boolean isSave = isSave(operation);
         if (unappliedBytes > memory.getUnappliedLimit() * (isLarge ? 1 : 2)
-                || (operation.findBatch() != null
-                        && !memory.getLogHolds()
-                                .tryAdmitUpdate(term.getDescriptor().getRangeId(), byteCount, loop.getNanoTime()))
                 || (isSave && lastSaveIndex > term.getAppliedIndex())
                 || (operation instanceof Operation.ChangeTags(TagStep.Begin begin) && !admitsOpenOperation(begin))) {
             return false;

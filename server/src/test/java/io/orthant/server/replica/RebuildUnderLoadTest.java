@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A transfer takes at least 2 s. The leader's log keeps 1 MiB for lagging members, and 2.7 MiB for a transfer. */
+/** A transfer takes at least 2 s. The leader's log keeps 1 MiB for lagging members, and may spill 16 MiB for one that it rebuilds. */
 class RebuildUnderLoadTest extends AdmissionFixture {
     private final Set<Long> transferIds = new HashSet<>();
     private int refusalCount;
@@ -23,59 +23,106 @@ class RebuildUnderLoadTest extends AdmissionFixture {
         sendUpdatesUntilInSync(Duration.ofSeconds(20));
 
         assertThat(isInSync()).isTrue();
-        assertThat(transferIds).hasSize(2);
+        assertThat(transferIds).hasSize(1);
+        assertThat(refusalCount).isZero();
+        assertSpillIsReleased();
     }
 
     @Test
-    void updatesResumeWhenTheRebuiltNodeFails() {
+    void updatesContinueWhenTheRebuiltNodeFails() {
         startRebuild();
-        sendUpdatesUntilRefused();
-        assertThat(refusalCount).isPositive();
+        sendUpdatesUntilSpilled();
 
         stopNode("n3");
-        simulation.runFor(Duration.ofMillis(1500));
+        sendUpdates(40);
 
-        assertThat(proposeOnce(createLargeUpdate(0, 100_000))).isEqualTo(Outcome.DONE);
-    }
-
-    @Test
-    void smallUpdatesContinueWhileLargeOnesAreRefused() {
-        startRebuild();
-        sendUpdatesUntilRefused();
-        assertThat(refusalCount).isPositive();
-
-        assertThat(proposeOnce(createLargeUpdate(0, 1))).isEqualTo(Outcome.DONE);
+        assertThat(refusalCount).isZero();
+        simulation.runFor(Duration.ofSeconds(30));
+        assertSpillIsReleased();
     }
 
     @Test
     void memberThatFallsBehindAgainDelaysNoFurtherUpdates() {
         startRebuild();
         sendUpdatesUntilInSync(Duration.ofSeconds(20));
-        assertThat(refusalCount).isPositive();
         simulation.runFor(Duration.ofSeconds(2));
-        refusalCount = 0;
-        transferIds.clear();
 
         simulation.getNetwork().setInterceptor((_, _, _) -> 0);
         startRebuild();
-        sendUpdatesUntilRefused();
+        simulation.runFor(Duration.ofSeconds(1));
+        sendUpdatesUntilInSync(Duration.ofSeconds(20));
 
+        assertThat(isInSync()).isTrue();
         assertThat(refusalCount).isZero();
-        assertThat(transferIds).hasSizeGreaterThan(2);
+        assertThat(transferIds).hasSize(2);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void slowMemberDelaysNoUpdateOfAHealthyMajority() {
         startRebuild();
 
-        sendUpdatesUntilRefused();
+        sendUpdates(400);
 
         assertThat(refusalCount).isZero();
     }
 
-    private void sendUpdatesUntilRefused() {
-        for (int step = 0; step < 400 && refusalCount == 0; step++) {
+    @Test
+    void memberThatStaysSlowerThanTheUpdatesDelaysNoneAndTakesBoundedDiskSpace() {
+        startRebuild();
+        simulation.getNetwork().setBandwidth("n1", "n3", 1_000_000);
+        long maxSpilledMib = 0;
+        for (int step = 0; step < 800; step++) {
+            sendUpdate();
+            maxSpilledMib = Math.max(maxSpilledMib, getSpilledMib());
+        }
+
+        assertThat(refusalCount).isZero();
+        assertThat(transferIds).hasSizeGreaterThan(1);
+        // A file has the entries of one checkpoint, 2 MiB, and is kept until the member has all of them.
+        assertThat(maxSpilledMib).isBetween(12L, 18L);
+    }
+
+    @Test
+    void catchUpFromSpilledEntriesSurvivesLostMessages() {
+        startRebuild();
+        sendUpdatesUntilSpilled();
+        simulation.getNetwork().setFaults(new SimulatedNetwork.Faults(0.1, 0.1, 0.1, 100_000_000));
+
+        simulation.waitUntil(this::isInSync, TIMEOUT);
+
+        assertThat(transferIds).hasSize(1);
+    }
+
+    @Test
+    void leaderWithALowDiskSpillsNothing() {
+        startRebuild();
+        sendUpdatesUntilSpilled();
+
+        getDisk("n1").setFreeBytes(LARGER_HEAP_BYTES / 2);
+        simulation.runFor(Duration.ofMillis(1500));
+
+        assertThat(getSpilledMib()).isZero();
+        simulation.waitUntil(this::isInSync, TIMEOUT);
+    }
+
+    private long getSpilledMib() {
+        return getDisk("n1").getOpenDeletedBytes() >> 20;
+    }
+
+    private void assertSpillIsReleased() {
+        simulation.runFor(Duration.ofSeconds(12));
+        assertThat(getSpilledMib()).isZero();
+    }
+
+    private void sendUpdatesUntilSpilled() {
+        for (int step = 0; step < 40 && getSpilledMib() == 0; step++) {
+            sendUpdate();
+        }
+        assertThat(getSpilledMib()).isPositive();
+    }
+
+    private void sendUpdates(int updateCount) {
+        for (int step = 0; step < updateCount; step++) {
             sendUpdate();
         }
     }
@@ -84,9 +131,7 @@ class RebuildUnderLoadTest extends AdmissionFixture {
         addUsers(0, 1);
         stopNode("n3");
         getDisk("n3").deleteAllFiles();
-        for (int step = 0; step < 40; step++) {
-            sendUpdate();
-        }
+        sendUpdates(40);
         assertThat(refusalCount).isZero();
         simulation.getNetwork().setInterceptor((senderNodeId, _, message) -> {
             if (message instanceof ChunkRequest request) {

@@ -71,7 +71,7 @@ public final class SimulatedDisk {
     private final SplittableRandom random;
     private final TreeMap<String, Inode> files = new TreeMap<>();
     private final TreeMap<String, Inode> durableFiles = new TreeMap<>();
-    private final Set<InputFile> openInputFiles = new HashSet<>();
+    private final Set<OpenInputFile> openInputFiles = new HashSet<>();
     private long nextIdentity;
     private long freeBytes = Long.MAX_VALUE / 2;
     private long syncLatencyNanos = 300_000;
@@ -259,6 +259,14 @@ public final class SimulatedDisk {
     /** Returns how many files the latest process has open for reading. */
     public int countOpenInputFiles() {
         return openInputFiles.size();
+    }
+
+    /** Returns the size of the deleted files that the latest process has open for reading. */
+    public long getOpenDeletedBytes() {
+        return openInputFiles.stream()
+                .filter(file -> !files.containsValue(file.inode))
+                .mapToLong(OpenInputFile::getByteCount)
+                .sum();
     }
 
     private final class OpenInputFile implements InputFile {

@@ -35,10 +35,17 @@ public final class SimulatedNetwork {
 
     /** The traffic from one machine to another. */
     private static final class Link {
+        final long[] transmissionEndTimeByLane = new long[Lane.values().length];
         final long[] lastArrivalTimeByLane = new long[Lane.values().length];
+        long bytesPerSecond = UNLIMITED_BANDWIDTH;
         boolean isCut;
         boolean isUsed;
     }
+
+    public static final long UNLIMITED_BANDWIDTH = Long.MAX_VALUE;
+
+    /** A message that would wait longer for a slow link is lost, as when the queue of the real transport is full. */
+    private static final long MAX_BACKLOG_NANOS = 10_000_000_000L;
 
     private static final long MIN_LATENCY_NANOS = 50_000;
 
@@ -53,6 +60,7 @@ public final class SimulatedNetwork {
     private final Map<String, Map<String, Link>> linksBySender = new HashMap<>();
     private Faults faults = Faults.NONE;
     private long maxLatencyNanos = 500_000;
+    private long maxBytesPerSecond = UNLIMITED_BANDWIDTH;
     private boolean requiresJoin;
     private @Nullable Interceptor interceptor;
     private @Nullable Observer observer;
@@ -90,6 +98,16 @@ public final class SimulatedNetwork {
 
     public void setObserver(@Nullable Observer observer) {
         this.observer = observer;
+    }
+
+    /** Limits each lane from {@code senderNodeId} to {@code receiverNodeId}. Messages that are queued keep their arrival times. */
+    public void setBandwidth(String senderNodeId, String receiverNodeId, long bytesPerSecond) {
+        getLink(senderNodeId, receiverNodeId).bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Limits each lane of every link. */
+    public void setMaxBandwidth(long bytesPerSecond) {
+        maxBytesPerSecond = bytesPerSecond;
     }
 
     /** Silently drops what {@code senderNodeId} sends to {@code receiverNodeId}; the other direction is unchanged. */
@@ -150,7 +168,13 @@ public final class SimulatedNetwork {
         Link link = getLink(senderNodeId, receiver.getNodeId());
         long extraDelay =
                 interceptor == null ? 0 : interceptor.getExtraDelayNanos(senderNodeId, receiver.getNodeId(), message);
-        boolean isLost = link.isCut || extraDelay == Interceptor.DROP || random.nextDouble() < faults.lossRate();
+        long sendTime = sender.getCpu().getTaskTime();
+        long backlogNanos = Math.max(0, link.transmissionEndTimeByLane[lane.ordinal()] - sendTime);
+        long transmissionNanos = bytes.length * 1_000_000_000L / Math.min(link.bytesPerSecond, maxBytesPerSecond);
+        boolean isLost = link.isCut
+                || backlogNanos + transmissionNanos > MAX_BACKLOG_NANOS
+                || extraDelay == Interceptor.DROP
+                || random.nextDouble() < faults.lossRate();
         simulation.trace(() -> senderNodeId + (isLost ? " -x " : " -> ") + receiver.getNodeId() + " " + message);
         if (link.isCut && link.isUsed) {
             link.isUsed = false;
@@ -160,8 +184,11 @@ public final class SimulatedNetwork {
             return;
         }
         link.isUsed = true;
-        long arrivalTime = Math.max(
-                link.lastArrivalTimeByLane[lane.ordinal()], sender.getCpu().getTaskTime() + drawLatency());
+        long transmissionEndTime = sendTime + backlogNanos + transmissionNanos;
+        if (transmissionNanos > 0) {
+            link.transmissionEndTimeByLane[lane.ordinal()] = transmissionEndTime;
+        }
+        long arrivalTime = Math.max(link.lastArrivalTimeByLane[lane.ordinal()], transmissionEndTime + drawLatency());
         link.lastArrivalTimeByLane[lane.ordinal()] = arrivalTime;
         if (random.nextDouble() < faults.reorderRate()) {
             extraDelay += drawExtraDelay();
