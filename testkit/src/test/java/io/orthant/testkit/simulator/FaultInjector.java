@@ -28,6 +28,7 @@ final class FaultInjector {
         ONE_WAY_CUT,
         UNRELIABLE_NETWORK,
         DELAYED_MESSAGE_TYPE,
+        SLOW_LINKS,
         SLOW_DISK,
         SLOW_WORKERS,
         FULL_DISK,
@@ -52,6 +53,7 @@ final class FaultInjector {
     private int messagesUntilTypeChoice;
     private int messagesUntilFault;
     private boolean isActive;
+    private boolean hasInjectedFault;
 
     FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
         this.cluster = cluster;
@@ -80,6 +82,10 @@ final class FaultInjector {
         isActive = false;
         List.copyOf(pendingRepairs).forEach(this::runRepair);
         cluster.getNodes().forEach(SimulatedNode::start);
+    }
+
+    boolean hasInjectedFault() {
+        return hasInjectedFault;
     }
 
     /** The moment after an acknowledgement tests durability and freshness hardest. */
@@ -119,6 +125,7 @@ final class FaultInjector {
 
     void injectFault(SimulatedNode node) {
         Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
+        hasInjectedFault = true;
         statistics.incrementCounter("fault " + fault);
         simulation.trace(() -> "fault " + fault + " on " + node);
         Runnable repair = beginFault(fault, node);
@@ -193,6 +200,14 @@ final class FaultInjector {
                     delayedType = null;
                 };
             }
+            case SLOW_LINKS -> {
+                // From 1 KB/s to 4 MB/s: the messages of a run are far smaller than real ones.
+                setBandwidth(node, random.nextBoolean(), 1000L << random.nextInt(13));
+                yield () -> {
+                    setBandwidth(node, true, SimulatedNetwork.UNLIMITED_BANDWIDTH);
+                    setBandwidth(node, false, SimulatedNetwork.UNLIMITED_BANDWIDTH);
+                };
+            }
             case SLOW_DISK -> {
                 disk.setSyncLatencyNanos(drawDuration() / 2);
                 yield diskRepair;
@@ -218,6 +233,13 @@ final class FaultInjector {
                 yield random.nextBoolean() ? () -> {} : () -> node.getMachine().shiftWallClock(-deltaMillis);
             }
         };
+    }
+
+    private void setBandwidth(SimulatedNode node, boolean isOutgoing, long bytesPerSecond) {
+        for (SimulatedNode other : cluster.getNodes()) {
+            network.setBandwidth(
+                    (isOutgoing ? node : other).getNodeId(), (isOutgoing ? other : node).getNodeId(), bytesPerSecond);
+        }
     }
 
     /** Cuts links between {@code side} and the other nodes; one time in three, only some of them. */

@@ -19,6 +19,9 @@ final class SeedRun {
 
     private static final long MAX_AVAILABILITY_LATENCY_NANOS = 5_000_000;
 
+    /** 20 Mbit/s, the slowest link that a node is designed for. */
+    private static final long SLOW_LINK_BYTES_PER_SECOND = 2_500_000;
+
     private final RunStatistics statistics;
     private final long maxLatencyNanos;
     private final SimulatedCluster.Settings settings;
@@ -49,6 +52,9 @@ final class SeedRun {
         simulation.getNetwork().setMaxLatencyNanos(maxLatencyNanos);
         if (maxLatencyNanos == MAX_AVAILABILITY_LATENCY_NANOS && seed % 3 == 0) {
             simulation.setCostModel(CostModel.SMALL_VM);
+        }
+        if (seed % 5 == 0) {
+            simulation.getNetwork().setMaxBandwidth(SLOW_LINK_BYTES_PER_SECOND);
         }
         clients = new CheckedCluster(cluster);
         tokens = new TokenChanges(cluster, statistics);
@@ -97,6 +103,10 @@ final class SeedRun {
         // With fewer than three nodes, no range tolerates the loss of one.
         boolean isRedundant = settings.nodeCount() >= 3;
         if (isRedundant && maxLatencyNanos <= MAX_AVAILABILITY_LATENCY_NANOS && random.nextBoolean()) {
+            // An fsync that began during an earlier fault can outlast that fault by seconds.
+            if (faults.hasInjectedFault()) {
+                recoverUnderLoad(faults, workload);
+            }
             runForUpTo(3);
             tracePhase("one fault");
             new AvailabilityCheck(cluster, clients, random).checkCountsDuringOneFault();

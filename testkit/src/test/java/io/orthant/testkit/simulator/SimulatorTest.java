@@ -32,23 +32,11 @@ class SimulatorTest {
         assertThat(statistics.getCount("completed moves")).isGreaterThan(SEED_COUNT);
     }
 
-    /** Any change of the code can move this case, and the next two, to another seed. */
+    /** Any change of the code can move this case to another seed. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void rangeContinuesFromTheNewestLogThatIsLeft() {
         assertSeedPasses(5962);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void everyReplicaCatchesUpAfterTheFaults() {
-        assertSeedPasses(7234);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void countTakesUnderASecondWhenTheLeaderOfANewRangePauses() {
-        assertSeedPasses(2928);
     }
 
     private static void assertSeedPasses(long seed) {

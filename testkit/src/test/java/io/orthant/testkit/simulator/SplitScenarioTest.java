@@ -15,6 +15,7 @@ import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.ReplicaStatus;
 import io.orthant.server.replica.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The defects that other range-partitioned stores had around splits. */
 class SplitScenarioTest {
@@ -132,6 +134,22 @@ class SplitScenarioTest {
         assertThat(scenario.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNotNull();
         assertThat(count).isNotDone();
         assertThat(scenario.simulation.awaitResult(count)).isTrue();
+    }
+
+    /** The pause falls before the commit of the split, before the election of the right half, or after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 700, 1200, 1700, 2500, 4000, 20_000})
+    void countTakesUnderASecondWhenTheLeaderOfANewRangePauses(int delayMicros) {
+        scenario.getNode("n1").findReplica(0).proposeSplit(RIGHT_HALF.firstId(), _ -> {});
+        scenario.simulation.runFor(Duration.ofNanos(1000L * delayMicros));
+        scenario.getNode("n1").pause();
+
+        for (int index = 0; index < 20; index++) {
+            assertThat(scenario.simulation.awaitResult(
+                            scenario.clients.sendCount(scenario.getEndpoint(), IdInterval.ALL, Duration.ofSeconds(1))))
+                    .isTrue();
+            scenario.runForMillis(100);
+        }
     }
 
     @Test
