@@ -12,10 +12,10 @@ timestamp is a barrier: later records wait until the group has committed the ear
 
 **Rejected.** Refusing a topic in which one partition began later than another: that is true of nearly every topic. Partition counts in backups would not help a new group without a restore.
 
-**Still open.** The barrier is the first record of an added partition, not the growth. A key that moves between two old partitions, and has a record before that barrier, is not ordered.
-Neither are records whose timestamps contradict the order of the growth. Kafka gives clients neither the time nor the offsets of a growth.
+**What remained.** The barrier is the first record of an added partition, not the growth. A key that moves between two old partitions before it needed
+[another fix](bug-kafka-key-moved-between-old-partitions.md).
 
 **Costs.** A process lists offsets in all partitions of a topic before its first record, so all need a leader then. A group that is behind a barrier waits there for its slowest partition and one commit, about 0.5 s.
 A topic that never grew has such barriers too, among its first records.
 
-**Tests.** `newGroupKeepsTheOrderAcrossAddedPartitions` in `KafkaIngestTest`, and `newGroupKeepsTheOrderOfAKeyThatMovedBetweenOldPartitions`, which is expected to fail.
+**Tests.** `newGroupKeepsTheOrderAcrossAddedPartitions` in `KafkaIngestTest`.

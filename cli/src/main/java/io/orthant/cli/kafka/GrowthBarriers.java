@@ -2,75 +2,82 @@ package io.orthant.cli.kafka;
 
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Orders the records before a topic's growth before those after it. Kafka does not record a growth, so each timestamp before which
- * the highest partitions have no record is a barrier: a record at or after it waits until the group has committed the earlier
- * records of all partitions. A record waits only for lower timestamps, so consumers with different barriers cannot deadlock.
+ * Orders the records before a topic's growth before those after it. A barrier is a timestamp: a record at or after it waits until the
+ * group has applied the earlier records of all partitions. A record waits only for lower timestamps, so consumers with different
+ * barriers cannot deadlock. Finding them needs all partitions, so the cursors record that the group has passed the last one.
  */
 final class GrowthBarriers {
     private static final Logger LOGGER = LoggerFactory.getLogger(GrowthBarriers.class);
     private static final long COMMIT_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private record Barrier(String topic, long timestamp) {}
-
-    private final Admin admin;
+    private final BarrierPlanner planner;
     private final Consumer<?, ?> consumer;
     private final TopicBinding topics;
+    private final Map<TopicPartition, PartitionWriter> writers;
 
-    /** By topic, the barriers that the group is not known to have reached. */
-    private final Map<String, NavigableSet<Long>> pendingTimestamps = new HashMap<>();
+    /** By topic, the highest partition count whose barriers the group is known to have passed. */
+    private final Map<String, Integer> passedPartitionCounts = new HashMap<>();
 
-    /** The commits that each barrier requires, while a record waits for it. */
-    private final Map<Barrier, Map<TopicPartition, Long>> requiredOffsets = new HashMap<>();
+    /** The other topics of which this process has owned a partition. */
+    private final Map<String, TopicBarriers> pendingTopics = new HashMap<>();
 
-    private final Map<TopicPartition, Barrier> blockedPartitions = new HashMap<>();
-    private long lastCheckNanos = System.nanoTime();
+    /** The barrier that each partition's next record waits for. */
+    private final Map<TopicPartition, Long> blockedPartitions = new HashMap<>();
 
-    GrowthBarriers(Admin admin, Consumer<?, ?> consumer, TopicBinding topics) {
-        this.admin = admin;
+    /** @param writers a live view of the assigned partitions */
+    GrowthBarriers(
+            BarrierPlanner planner,
+            Consumer<?, ?> consumer,
+            TopicBinding topics,
+            Map<TopicPartition, PartitionWriter> writers) {
+        this.planner = planner;
         this.consumer = consumer;
         this.topics = topics;
+        this.writers = writers;
     }
 
     /** Returns whether a record with {@code timestamp} may apply now. If not, {@code partition} is blocked until it may. */
     boolean admitRecord(TopicPartition partition, long timestamp) {
-        Long barrierTimestamp = getPendingTimestamps(partition.topic()).floor(timestamp);
-        if (barrierTimestamp == null) {
+        if (isPassed(partition.topic())) {
             return true;
         }
-        Barrier barrier = new Barrier(partition.topic(), barrierTimestamp);
-        if (!requiredOffsets.containsKey(barrier)) {
-            Map<TopicPartition, Long> offsets = fetchRequiredOffsets(barrier);
-            if (releaseIfCommitted(barrier, offsets)) {
-                return true;
-            }
-            requiredOffsets.put(barrier, offsets);
-            LOGGER.info(
-                    "Records from {} on wait until the group has reached {}, in case partitions were added then",
-                    Instant.ofEpochMilli(barrierTimestamp),
-                    offsets);
+        NavigableSet<Long> timestamps = getPendingTimestamps(partition.topic());
+        if (timestamps == null) {
+            return false;
         }
-        blockedPartitions.put(partition, barrier);
-        return false;
+        Long barrierTimestamp = timestamps.floor(timestamp);
+        if (barrierTimestamp != null) {
+            blockedPartitions.put(partition, barrierTimestamp);
+        }
+        return barrierTimestamp == null;
     }
 
     boolean isBlocked(TopicPartition partition) {
-        return blockedPartitions.containsKey(partition);
+        return !isPassed(partition.topic())
+                && (getPendingTimestamps(partition.topic()) == null || blockedPartitions.containsKey(partition));
+    }
+
+    /** Returns whether a query is in progress whose result may still change a cursor. */
+    boolean hasPendingQuery() {
+        return pendingTopics.values().stream().anyMatch(TopicBarriers::hasPendingQuery);
     }
 
     /** Call this when the position of {@code partition} is set anew. */
@@ -78,66 +85,148 @@ final class GrowthBarriers {
         blockedPartitions.remove(partition);
     }
 
+    /** Also starts to find the barriers of new and grown topics. */
     void releaseReachedBarriers() {
-        if (!requiredOffsets.isEmpty() && System.nanoTime() - lastCheckNanos >= COMMIT_CHECK_PERIOD_NANOS) {
-            requiredOffsets.entrySet().removeIf(entry -> releaseIfCommitted(entry.getKey(), entry.getValue()));
-            lastCheckNanos = System.nanoTime();
+        writers.forEach((partition, writer) ->
+                passedPartitionCounts.merge(partition.topic(), writer.getOrderedPartitionCount(), Math::max));
+        pendingTopics
+                .values()
+                .removeIf(barriers ->
+                        isPassed(barriers.topic) || barriers.partitionCount < topics.getPartitionCount(barriers.topic));
+        blockedPartitions.keySet().removeIf(partition -> !pendingTopics.containsKey(partition.topic()));
+        for (TopicPartition partition : writers.keySet()) {
+            if (!isPassed(partition.topic())) {
+                pendingTopics.computeIfAbsent(partition.topic(), TopicBarriers::new);
+            }
         }
+        pendingTopics.values().forEach(TopicBarriers::advance);
+        writers.forEach((partition, writer) ->
+                writer.setOrderedPartitionCount(passedPartitionCounts.getOrDefault(partition.topic(), 0)));
     }
 
-    private boolean releaseIfCommitted(Barrier barrier, Map<TopicPartition, Long> offsets) {
-        Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(offsets.keySet());
-        for (Map.Entry<TopicPartition, Long> required : offsets.entrySet()) {
-            OffsetAndMetadata commit = commits.get(required.getKey());
-            if ((commit == null ? 0 : commit.offset()) < required.getValue()) {
+    private boolean isPassed(String topic) {
+        return Math.max(1, passedPartitionCounts.getOrDefault(topic, 0)) >= topics.getPartitionCount(topic);
+    }
+
+    /** Returns null until the barriers for the topic's present partition count are known. */
+    private @Nullable NavigableSet<Long> getPendingTimestamps(String topic) {
+        TopicBarriers barriers = pendingTopics.get(topic);
+        return barriers == null || barriers.partitionCount < topics.getPartitionCount(topic)
+                ? null
+                : barriers.timestamps;
+    }
+
+    /** The barriers of one topic at one partition count. */
+    private final class TopicBarriers {
+        private final String topic;
+        private final int partitionCount;
+        private final List<TopicPartition> partitions;
+        private final BackgroundCall<NavigableSet<Long>> planning;
+
+        /** Those that the group is not known to have reached; null until {@link #planning} has ended. */
+        private @Nullable NavigableSet<Long> timestamps;
+
+        /** For the last barrier, and each at which a record waits. */
+        private final NavigableMap<Long, BackgroundCall<Map<TopicPartition, Long>>> requiredOffsets = new TreeMap<>();
+
+        private final Set<Long> loggedTimestamps = new HashSet<>();
+        private final Map<TopicPartition, Long> positions = new HashMap<>();
+        private long lastCheckNanos;
+
+        TopicBarriers(String topic) {
+            this.topic = topic;
+            partitionCount = topics.getPartitionCount(topic);
+            partitions = TopicBinding.listPartitions(topic, partitionCount);
+            lastCheckNanos = System.nanoTime() - COMMIT_CHECK_PERIOD_NANOS;
+            updatePositions();
+            Map<TopicPartition, Long> startPositions = Map.copyOf(positions);
+            planning = createCall(() -> planner.findBarrierTimestamps(topic, partitionCount, startPositions));
+        }
+
+        boolean hasPendingQuery() {
+            return timestamps == null || requiredOffsets.values().stream().anyMatch(call -> call.pollResult() == null);
+        }
+
+        void advance() {
+            timestamps = planning.pollResult();
+            if (timestamps == null) {
+                return;
+            }
+            requestOffsets(timestamps.last());
+            blockedPartitions.forEach((partition, timestamp) -> {
+                if (partition.topic().equals(topic)) {
+                    requestOffsets(timestamp);
+                }
+            });
+            updatePositions();
+            for (long timestamp : List.copyOf(requiredOffsets.descendingKeySet())) {
+                if (isReached(timestamp)) {
+                    timestamps.headSet(timestamp, true).clear();
+                    requiredOffsets.headMap(timestamp, true).clear();
+                    blockedPartitions
+                            .entrySet()
+                            .removeIf(entry -> entry.getKey().topic().equals(topic) && entry.getValue() <= timestamp);
+                    break;
+                }
+            }
+            if (timestamps.isEmpty()) {
+                passedPartitionCounts.put(topic, partitionCount);
+            }
+        }
+
+        private void requestOffsets(long timestamp) {
+            requiredOffsets.computeIfAbsent(
+                    timestamp, _ -> createCall(() -> planner.fetchRequiredOffsets(topic, partitionCount, timestamp)));
+        }
+
+        private boolean isReached(long timestamp) {
+            Map<TopicPartition, Long> offsets =
+                    Objects.requireNonNull(requiredOffsets.get(timestamp)).pollResult();
+            if (offsets == null) {
                 return false;
             }
+            boolean isReached = offsets.entrySet().stream()
+                    .allMatch(required -> positions.getOrDefault(required.getKey(), 0L) >= required.getValue());
+            if (!isReached && blockedPartitions.containsValue(timestamp) && loggedTimestamps.add(timestamp)) {
+                LOGGER.info(
+                        "Records from {} on wait until the group has reached {}, in case partitions were added then",
+                        Instant.ofEpochMilli(timestamp),
+                        offsets);
+            }
+            return isReached;
         }
-        getPendingTimestamps(barrier.topic()).headSet(barrier.timestamp(), true).clear();
-        blockedPartitions.values().removeIf(barrier::equals);
-        return true;
-    }
 
-    private NavigableSet<Long> getPendingTimestamps(String topic) {
-        return pendingTimestamps.computeIfAbsent(topic, this::fetchBarrierTimestamps);
-    }
-
-    private NavigableSet<Long> fetchBarrierTimestamps(String topic) {
-        NavigableSet<Long> timestamps = new TreeSet<>();
-        int partitionCount = topics.getPartitionCount(topic);
-        if (partitionCount > 1) {
-            // An empty partition may have been added before now.
-            long minTimestamp = System.currentTimeMillis();
-            Map<TopicPartition, ListOffsetsResultInfo> firstRecords = fetchOffsets(topic, OffsetSpec.forTimestamp(0));
-            for (int index = partitionCount - 1; index > 0; index--) {
-                ListOffsetsResultInfo first = firstRecords.get(new TopicPartition(topic, index));
-                if (first != null && first.offset() >= 0) {
-                    minTimestamp = Math.min(minTimestamp, first.timestamp());
+        /** Commits show the progress of other processes. */
+        private void updatePositions() {
+            Set<TopicPartition> foreignPartitions = new HashSet<>();
+            for (TopicPartition partition : partitions) {
+                PartitionWriter writer = writers.get(partition);
+                if (writer == null) {
+                    foreignPartitions.add(partition);
+                } else {
+                    positions.put(partition, writer.getAcknowledgedPosition().offset());
                 }
-                timestamps.add(minTimestamp);
+            }
+            if (!foreignPartitions.isEmpty() && System.nanoTime() - lastCheckNanos >= COMMIT_CHECK_PERIOD_NANOS) {
+                try {
+                    consumer.committed(foreignPartitions).forEach((partition, commit) -> {
+                        if (commit != null
+                                && topics.isOfPresentTopic(topic, CommitMetadata.parseText(commit.metadata()))) {
+                            positions.put(partition, commit.offset());
+                        }
+                    });
+                } catch (TimeoutException e) {
+                    LOGGER.warn("Cannot read the group's offsets in topic {}: {}", topic, e.getMessage());
+                }
+                lastCheckNanos = System.nanoTime();
             }
         }
-        return timestamps;
-    }
 
-    private Map<TopicPartition, Long> fetchRequiredOffsets(Barrier barrier) {
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        // The end offsets are read first, so that they include no record after the barrier that the second call misses.
-        fetchOffsets(barrier.topic(), OffsetSpec.latest())
-                .forEach((partition, end) -> offsets.put(partition, end.offset()));
-        fetchOffsets(barrier.topic(), OffsetSpec.forTimestamp(barrier.timestamp()))
-                .forEach((partition, first) -> {
-                    if (first.offset() >= 0) {
-                        offsets.put(partition, first.offset());
-                    }
-                });
-        return offsets;
-    }
-
-    private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(String topic, OffsetSpec spec) {
-        Map<TopicPartition, OffsetSpec> specs = IntStream.range(0, topics.getPartitionCount(topic))
-                .boxed()
-                .collect(Collectors.toMap(index -> new TopicPartition(topic, index), _ -> spec));
-        return TopicBinding.awaitResult(admin.listOffsets(specs).all(), "cannot list the offsets of topic " + topic);
+        private <T> BackgroundCall<T> createCall(Supplier<T> query) {
+            return new BackgroundCall<>(
+                    "topic " + topic + ": ordering records across added partitions",
+                    () -> partitions.stream().allMatch(topics::hasLeader),
+                    query);
+        }
     }
 }

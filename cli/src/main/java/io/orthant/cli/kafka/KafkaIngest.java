@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberDescription;
@@ -56,6 +55,9 @@ public final class KafkaIngest {
 
     /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
     private static final int MAX_BACKLOG_PAIRS = 160_000;
+
+    /** How long loaded partitions wait for one whose leader does not answer. */
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration FINAL_COMMIT_TIMEOUT = Duration.ofSeconds(60);
@@ -91,12 +93,23 @@ public final class KafkaIngest {
     /** An assigned partition that waits for its cursor. */
     private record Load(@Nullable OffsetAndMetadata commit, CursorHandle handle) {}
 
+    /** An assigned partition that has its cursor, and waits for the comparison with Kafka's log. */
+    private record PendingStart(CursorHandle handle, BackgroundCall<StartResolver.Start> call, long deadlineNanos) {}
+
+    /** Fetched records that wait for the comparison of the log before them. */
+    private record UnverifiedBatch(
+            List<ConsumerRecord<byte[], byte[]>> records,
+            @Nullable OffsetAndMetadata nextPosition,
+            BackgroundCall<Boolean> verification) {}
+
     private final Settings settings;
     private final IdScheme idScheme;
     private final UpdateSender sender;
     private final CursorStore cursors;
     private final StartResolver resolver;
     private final Map<TopicPartition, Load> loads = new HashMap<>();
+    private final Map<TopicPartition, PendingStart> pendingStarts = new HashMap<>();
+    private final Map<TopicPartition, UnverifiedBatch> unverifiedBatches = new HashMap<>();
     private final ClusterBinding binding;
     private final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
     private final CountDownLatch finished = new CountDownLatch(1);
@@ -107,6 +120,8 @@ public final class KafkaIngest {
     private final OffsetCommitter committer;
     private final GrowthBarriers barriers;
     private final FingerprintReader fingerprints;
+    private final LogVerifier verifier;
+    private final MergingReader mergingReader;
     private final Metric closedConnectionCount;
 
     /** The value of {@link #closedConnectionCount} before each partition's log was last compared. */
@@ -168,8 +183,10 @@ public final class KafkaIngest {
                 .filter(metric -> metric.metricName().name().equals("connection-close-total"))
                 .findAny()
                 .orElseThrow();
-        resolver = new StartResolver(settings, admin, binding, topics, fingerprints);
-        barriers = new GrowthBarriers(admin, consumer, topics);
+        verifier = new LogVerifier(settings, admin, fingerprints);
+        resolver = new StartResolver(settings, admin, binding, topics, fingerprints, verifier);
+        mergingReader = new MergingReader(properties);
+        barriers = new GrowthBarriers(new BarrierPlanner(admin, mergingReader, idScheme), consumer, topics, writers);
         committer = new OffsetCommitter(consumer, binding, topics, writers);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
     }
@@ -181,7 +198,7 @@ public final class KafkaIngest {
      */
     public long ingestRecords() throws IOException {
         try (deadLetters;
-                admin;
+                mergingReader;
                 fingerprints;
                 consumer) {
             consumer.subscribe(settings.topics(), new RebalanceListener());
@@ -205,6 +222,8 @@ public final class KafkaIngest {
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } finally {
+            // Queries of an unavailable partition may still be pending.
+            admin.close(Duration.ZERO);
             finished.countDown();
         }
     }
@@ -230,7 +249,10 @@ public final class KafkaIngest {
             // Paused partitions deliver nothing, while polling keeps this consumer in its group during an outage.
             long backlogLimit = isDraining ? 0 : Math.max(1, MAX_BACKLOG_PAIRS / Math.max(1, writers.size()));
             writers.forEach((partition, writer) -> {
-                if (writer.getBacklogWeight() >= backlogLimit || barriers.isBlocked(partition)) {
+                if (writer.getBacklogWeight() >= backlogLimit
+                        || barriers.isBlocked(partition)
+                        || unverifiedBatches.containsKey(partition)
+                        || hasUncheckedGrowth(partition, writer)) {
                     consumer.pause(List.of(partition));
                 } else {
                     consumer.resume(List.of(partition));
@@ -242,9 +264,10 @@ public final class KafkaIngest {
                 syncDeadLetters();
             }
             finishLoading();
-            fingerprints.close();
+            fingerprints.closeIdleConsumers();
             writers.forEach(this::checkPartition);
-            isIdle = loads.isEmpty() || isDraining;
+            barriers.releaseReachedBarriers();
+            isIdle = isDraining || !isQuerying();
             List<TopicPartition> supersededPartitions = new ArrayList<>();
             for (Map.Entry<TopicPartition, PartitionWriter> entry : writers.entrySet()) {
                 PartitionWriter writer = entry.getValue();
@@ -261,8 +284,14 @@ public final class KafkaIngest {
             binding.checkCluster();
             topics.checkCleanupPolicies();
             committer.advanceCommits();
-            barriers.releaseReachedBarriers();
         }
+    }
+
+    /** Returns whether a result is due soon that lets a partition continue. */
+    private boolean isQuerying() {
+        return !loads.isEmpty()
+                || pendingStarts.keySet().stream().anyMatch(topics::hasLeader)
+                || unverifiedBatches.keySet().stream().anyMatch(topics::hasLeader);
     }
 
     private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) throws IOException {
@@ -295,48 +324,68 @@ public final class KafkaIngest {
     }
 
     private void addRecords(ConsumerRecords<byte[], byte[]> records) {
-        Set<TopicPartition> rewoundPartitions = new HashSet<>();
-        for (TopicPartition partition : records.partitions()) {
-            PartitionWriter writer = Objects.requireNonNull(writers.get(partition));
-            verifyLogAfterDisconnect(partition, writer);
-            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-                if (!writer.isInherited(record.offset()) && !barriers.admitRecord(partition, record.timestamp())) {
-                    OffsetAndMetadata position = new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
-                    writer.skipTo(position);
-                    consumer.seek(partition, position);
-                    rewoundPartitions.add(partition);
-                    break;
-                }
-                Update update = null;
-                try {
-                    update = UpdateRecords.decodeUpdate(record.value(), idScheme);
-                } catch (IllegalArgumentException e) {
-                    try {
-                        setRecordAside(record, String.valueOf(e.getMessage()));
-                    } catch (IllegalArgumentException unhandled) {
-                        recordError = unhandled;
-                        break;
-                    }
-                }
-                writer.addRecord(record, update);
+        for (TopicPartition partition : List.copyOf(unverifiedBatches.keySet())) {
+            UnverifiedBatch batch = Objects.requireNonNull(unverifiedBatches.get(partition));
+            if (batch.verification().pollResult() != null) {
+                unverifiedBatches.remove(partition);
+                addBatch(partition, batch.records(), batch.nextPosition());
             }
         }
-        if (recordError == null) {
-            records.nextOffsets().forEach((partition, position) -> {
-                PartitionWriter writer = writers.get(partition);
-                if (writer != null && !rewoundPartitions.contains(partition)) {
-                    writer.skipTo(position);
-                }
-            });
+        Set<TopicPartition> partitions = new HashSet<>(records.partitions());
+        records.nextOffsets().keySet().stream().filter(writers::containsKey).forEach(partitions::add);
+        for (TopicPartition partition : partitions) {
+            List<ConsumerRecord<byte[], byte[]>> batch = records.records(partition);
+            OffsetAndMetadata nextPosition = records.nextOffsets().get(partition);
+            // A broker can return from a restore with the same leader epoch and group members, so only the disconnect
+            // shows it.
+            Object count = closedConnectionCount.metricValue();
+            if (!batch.isEmpty() && !count.equals(verifiedConnectionCounts.put(partition, count))) {
+                PartitionCursor readCursor =
+                        Objects.requireNonNull(writers.get(partition)).createReadCursor();
+                unverifiedBatches.put(
+                        partition, new UnverifiedBatch(batch, nextPosition, createLogQuery(partition, () -> {
+                            verifier.requireSameLog(partition, readCursor);
+                            return true;
+                        })));
+            } else if (!unverifiedBatches.containsKey(partition)) {
+                addBatch(partition, batch, nextPosition);
+            }
         }
     }
 
-    /** A broker can return from a restore with the same leader epoch and group members, so only the disconnect shows it. */
-    private void verifyLogAfterDisconnect(TopicPartition partition, PartitionWriter writer) {
-        Object count = closedConnectionCount.metricValue();
-        if (!count.equals(verifiedConnectionCounts.put(partition, count))) {
-            resolver.requireSameRecord(partition, writer.getLastReadRecord());
+    private void addBatch(
+            TopicPartition partition,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            @Nullable OffsetAndMetadata nextPosition) {
+        PartitionWriter writer = Objects.requireNonNull(writers.get(partition));
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (!writer.isInherited(record.offset()) && !barriers.admitRecord(partition, record.timestamp())) {
+                OffsetAndMetadata position = new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
+                writer.skipTo(position);
+                consumer.seek(partition, position);
+                return;
+            }
+            Update update = null;
+            try {
+                update = UpdateRecords.decodeUpdate(record.value(), idScheme);
+            } catch (IllegalArgumentException e) {
+                try {
+                    setRecordAside(record, String.valueOf(e.getMessage()));
+                } catch (IllegalArgumentException unhandled) {
+                    recordError = unhandled;
+                    return;
+                }
+            }
+            writer.addRecord(record, update);
         }
+        if (nextPosition != null && recordError == null) {
+            writer.skipTo(nextPosition);
+        }
+    }
+
+    private <T> BackgroundCall<T> createLogQuery(TopicPartition partition, Supplier<T> query) {
+        return new BackgroundCall<>(
+                partition + ": comparing the log with the cursor", () -> topics.hasLeader(partition), query);
     }
 
     /** @throws IllegalArgumentException if there is no dead-letter file */
@@ -364,6 +413,9 @@ public final class KafkaIngest {
     private boolean hasReachedEnd() throws IOException {
         return hasAssignment
                 && loads.isEmpty()
+                && pendingStarts.isEmpty()
+                && unverifiedBatches.isEmpty()
+                && !barriers.hasPendingQuery()
                 && writers.entrySet().stream()
                         .allMatch(entry -> !entry.getValue().isAwaitingReplay() && isAtLogEnd(entry.getKey()))
                 && isAssignmentFinal();
@@ -395,8 +447,7 @@ public final class KafkaIngest {
         String memberId = consumer.groupMetadata().memberId();
         boolean isFinal = group.groupState() == GroupState.STABLE
                 && settings.topics().stream()
-                        .flatMap(topic -> IntStream.range(0, topics.getPartitionCount(topic))
-                                .mapToObj(index -> new TopicPartition(topic, index)))
+                        .flatMap(topic -> TopicBinding.listPartitions(topic, topics.getPartitionCount(topic)).stream())
                         .allMatch(partition -> ownerIds.containsKey(partition)
                                 && memberId.equals(ownerIds.get(partition)) == writers.containsKey(partition));
         if (isFinal && writers.isEmpty()) {
@@ -413,8 +464,7 @@ public final class KafkaIngest {
         topics.checkTopics();
         consumer.pause(partitions);
         for (TopicPartition partition : partitions) {
-            writers.remove(partition);
-            barriers.unblockPartition(partition);
+            forgetPartition(partition);
             // A poll fails for a partition without a position, even if it is paused.
             consumer.seek(partition, 0);
             String producerId = "kafka/" + settings.groupId() + "/" + topics.getTopicId(partition.topic()) + "/"
@@ -425,21 +475,58 @@ public final class KafkaIngest {
         }
     }
 
-    /** Creates the writers together, so that a partition that must stop the process does so before another sends a record. */
+    private void forgetPartition(TopicPartition partition) {
+        writers.remove(partition);
+        loads.remove(partition);
+        pendingStarts.remove(partition);
+        unverifiedBatches.remove(partition);
+        barriers.unblockPartition(partition);
+    }
+
+    /**
+     * Creates the writers of the available partitions together, so that a partition that must stop the process does so before
+     * another sends a record.
+     */
     private void finishLoading() {
         if (loads.values().stream().filter(load -> !load.handle().pollCurrent()).count() > 0) {
             return;
         }
         loads.forEach((partition, load) -> {
+            resolver.checkCommit(partition, load.commit(), load.handle().getTagPrefix());
             verifiedConnectionCounts.put(partition, closedConnectionCount.metricValue());
-            StartResolver.Start start = resolver.resolveStart(partition, load.commit(), load.handle());
-            consumer.seek(partition, start.cursor().toPosition());
-            writers.put(
+            PartitionCursor cursor = load.handle().getCursor();
+            pendingStarts.put(
                     partition,
-                    new PartitionWriter(
-                            partition.toString(), settings, sender, load.handle(), start, this::setRecordAsideDurably));
+                    new PendingStart(
+                            load.handle(),
+                            createLogQuery(partition, () -> resolver.resolveStart(partition, load.commit(), cursor)),
+                            System.nanoTime() + LOAD_TIMEOUT.toNanos()));
         });
         loads.clear();
+        Map<TopicPartition, StartResolver.Start> starts = new HashMap<>();
+        boolean isComplete = true;
+        for (Map.Entry<TopicPartition, PendingStart> entry : pendingStarts.entrySet()) {
+            StartResolver.Start start = entry.getValue().call().pollResult();
+            if (start != null) {
+                starts.put(entry.getKey(), start);
+            } else if (topics.hasLeader(entry.getKey())
+                    && System.nanoTime() - entry.getValue().deadlineNanos() < 0) {
+                isComplete = false;
+            }
+        }
+        if (isComplete) {
+            starts.forEach(this::createWriter);
+        }
+    }
+
+    private void createWriter(TopicPartition partition, StartResolver.Start start) {
+        CursorHandle handle =
+                Objects.requireNonNull(pendingStarts.remove(partition)).handle();
+        consumer.seek(partition, start.cursor().toPosition());
+        writers.put(
+                partition,
+                new PartitionWriter(
+                        partition.toString(), settings, sender, handle, start, this::setRecordAsideDurably));
     }
 
     private void setRecordAsideDurably(ConsumerRecord<byte[], byte[]> record, String cause) {
@@ -453,12 +540,16 @@ public final class KafkaIngest {
 
     private void checkPartition(TopicPartition partition, PartitionWriter writer) {
         int partitionCount = topics.getPartitionCount(partition.topic());
-        if (partitionCount > writer.getPartitionCount()) {
+        if (hasUncheckedGrowth(partition, writer) && topics.hasLeader(partition)) {
             resolver.requireNoLagAtGrowth(
                     partition, writer.getAcknowledgedPosition().offset(), writer.getPartitionCount());
             writer.setPartitionCount(partitionCount);
         }
         writer.checkLogEnd(writer.isAwaitingReplay() && isAtLogEnd(partition));
+    }
+
+    private boolean hasUncheckedGrowth(TopicPartition partition, PartitionWriter writer) {
+        return topics.getPartitionCount(partition.topic()) > writer.getPartitionCount();
     }
 
     private static IOException translateFailure(KafkaException failure) {
@@ -489,9 +580,8 @@ public final class KafkaIngest {
 
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
-            partitions.forEach(writers::remove);
-            partitions.forEach(loads::remove);
-            hasAssignment = !writers.isEmpty() || !loads.isEmpty();
+            partitions.forEach(KafkaIngest.this::forgetPartition);
+            hasAssignment = !writers.isEmpty() || !loads.isEmpty() || !pendingStarts.isEmpty();
         }
     }
 }

@@ -3,6 +3,7 @@ package io.orthant.cli.kafka;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.orthant.client.api.Json;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionCount that of the topic when these records were read
  * @param claim the request that starts at {@code offset}, if one may have been sent
  * @param lastRecord the last one before {@code offset}, if known; a restored Kafka reuses leader epochs, but not this
+ * @param readSpan what else is known of the records before {@code offset}
+ * @param orderedPartitionCount the partition count whose {@link GrowthBarriers} the group has passed, or 0
  */
 record PartitionCursor(
         long firstOffset,
@@ -23,9 +26,21 @@ record PartitionCursor(
         @Nullable Integer leaderEpoch,
         int partitionCount,
         @Nullable Claim claim,
-        @Nullable RecordFingerprint lastRecord) {
+        @Nullable RecordFingerprint lastRecord,
+        @Nullable ReadSpan readSpan,
+        int orderedPartitionCount) {
     /** @param checksum of the offsets and values of the request's records */
     record Claim(long lastOffset, long checksum, long wallClockMillis) {}
+
+    /**
+     * @param startOffset the group has read every committed record from here to the cursor's offset
+     * @param maxTimestamp at least the timestamp of each of them, and of each record of the claim
+     */
+    record ReadSpan(long startOffset, long maxTimestamp) {}
+
+    ReadSpan resolveReadSpan() {
+        return readSpan == null ? new ReadSpan(offset, ConsumerRecord.NO_TIMESTAMP) : readSpan;
+    }
 
     static @Nullable PartitionCursor parseText(String text) {
         try {

@@ -1,6 +1,7 @@
 package io.orthant.cli.kafka;
 
 import io.orthant.cli.kafka.PartitionCursor.Claim;
+import io.orthant.cli.kafka.PartitionCursor.ReadSpan;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.Update;
@@ -98,6 +99,10 @@ final class PartitionWriter {
     private final long inheritedLastOffset;
 
     private @Nullable RecordFingerprint lastReadRecord;
+    private final @Nullable ReadSpan inheritedSpan;
+    private final long spanStartOffset;
+    private long maxReadTimestamp;
+    private int orderedPartitionCount;
     private long readOffset;
     private long preparedLastOffset;
     private int partitionCount;
@@ -125,6 +130,10 @@ final class PartitionWriter {
         acknowledgedPosition = start.cursor().toPosition();
         lastAcknowledgedRecord = start.cursor().lastRecord();
         lastReadRecord = lastAcknowledgedRecord;
+        inheritedSpan = start.cursor().readSpan();
+        spanStartOffset = start.cursor().resolveReadSpan().startOffset();
+        maxReadTimestamp = start.cursor().resolveReadSpan().maxTimestamp();
+        orderedPartitionCount = start.cursor().orderedPartitionCount();
         readOffset = acknowledgedPosition.offset();
         preparedLastOffset = readOffset - 1;
         requestLastOffsets = new TreeSet<>(start.requestLastOffsets());
@@ -133,6 +142,14 @@ final class PartitionWriter {
     }
 
     void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable Update update) {
+        // Unlike the claim's checksum, this also holds after compaction.
+        if (inheritedClaim != null
+                && inheritedSpan != null
+                && record.offset() <= inheritedClaim.lastOffset()
+                && record.timestamp() > inheritedSpan.maxTimestamp()) {
+            throw createTruncationError(inheritedClaim.lastOffset());
+        }
+        maxReadTimestamp = Math.max(maxReadTimestamp, record.timestamp());
         RecordFingerprint fingerprint = RecordFingerprint.of(record);
         lastReadRecord = fingerprint;
         addEntry(new Entry(
@@ -205,9 +222,25 @@ final class PartitionWriter {
         return acknowledgedPosition;
     }
 
-    @Nullable
-    RecordFingerprint getLastReadRecord() {
-        return lastReadRecord;
+    /** Returns the cursor that would follow the acknowledgement of all records that were read. */
+    PartitionCursor createReadCursor() {
+        return new PartitionCursor(
+                firstOffset,
+                readOffset,
+                null,
+                partitionCount,
+                null,
+                lastReadRecord,
+                new ReadSpan(spanStartOffset, maxReadTimestamp),
+                orderedPartitionCount);
+    }
+
+    int getOrderedPartitionCount() {
+        return orderedPartitionCount;
+    }
+
+    void setOrderedPartitionCount(int count) {
+        orderedPartitionCount = count;
     }
 
     String getTagPrefix() {
@@ -281,7 +314,9 @@ final class PartitionWriter {
                 acknowledgedPosition.leaderEpoch().orElse(null),
                 partitionCount,
                 claim,
-                lastAcknowledgedRecord);
+                lastAcknowledgedRecord,
+                new ReadSpan(spanStartOffset, maxReadTimestamp),
+                orderedPartitionCount);
     }
 
     private void startRequest(Request request) {

@@ -1,5 +1,6 @@
 package io.orthant.cli.kafka;
 
+import io.orthant.cli.kafka.PartitionCursor.ReadSpan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -37,13 +39,16 @@ final class StartResolver {
     private final ClusterBinding cluster;
     private final TopicBinding topics;
     private final FingerprintReader fingerprints;
+    private final LogVerifier verifier;
 
     StartResolver(
             KafkaIngest.Settings settings,
             Admin admin,
             ClusterBinding cluster,
             TopicBinding topics,
-            FingerprintReader fingerprints) {
+            FingerprintReader fingerprints,
+            LogVerifier verifier) {
+        this.verifier = verifier;
         this.fingerprints = fingerprints;
         this.settings = settings;
         this.admin = admin;
@@ -51,23 +56,30 @@ final class StartResolver {
         this.topics = topics;
     }
 
-    Start resolveStart(TopicPartition partition, @Nullable OffsetAndMetadata commit, CursorHandle handle) {
+    /** Throws if this process must not continue from {@code commit}. Queries nothing. */
+    void checkCommit(TopicPartition partition, @Nullable OffsetAndMetadata commit, String tagPrefix) {
         CommitMetadata metadata = CommitMetadata.parseText(commit == null ? "" : commit.metadata());
-        PartitionCursor cursor = handle.getCursor();
+        if (belongsToTopic(partition, metadata)) {
+            cluster.requireSameCluster(metadata.clusterId());
+            requireSameProducer(partition, metadata, tagPrefix);
+        }
+    }
+
+    /** Requires {@link #checkCommit}. It blocks while {@code partition} is unavailable, and any thread may call it. */
+    Start resolveStart(TopicPartition partition, @Nullable OffsetAndMetadata commit, @Nullable PartitionCursor cursor) {
+        CommitMetadata metadata = CommitMetadata.parseText(commit == null ? "" : commit.metadata());
         if (commit == null || !belongsToTopic(partition, metadata)) {
             long offset = findStartOffset(partition, cursor);
             if (cursor != null && offset == cursor.offset()) {
-                requireSameRecord(partition, cursor.lastRecord());
+                verifier.requireSameLog(partition, cursor);
                 return startAtCursor(cursor, List.of());
             }
             return startAhead(partition, new OffsetAndMetadata(offset), offset, List.of(), cursor, false);
         }
-        cluster.requireSameCluster(metadata.clusterId());
-        requireSameProducer(partition, metadata, handle.getTagPrefix());
         boolean isSetByOperator = metadata.clusterId() == null;
         // A commit does not confirm the cursor: a consumer that ran during a restore has committed its old position.
         if (cursor != null && !(isSetByOperator && commit.offset() > cursor.offset())) {
-            requireSameRecord(partition, cursor.lastRecord());
+            verifier.requireSameLog(partition, cursor);
         }
         if (cursor == null || commit.offset() > cursor.offset()) {
             long firstOffset = isSetByOperator ? commit.offset() : cursor == null ? 0 : cursor.firstOffset();
@@ -107,27 +119,6 @@ final class StartResolver {
         }
     }
 
-    /** Throws if the log no longer has {@code expected}. A record that Kafka has deleted cannot be compared. */
-    void requireSameRecord(TopicPartition partition, @Nullable RecordFingerprint expected) {
-        if (expected == null
-                || expected.offset()
-                        < fetchOffsetInfo(partition, OffsetSpec.earliest()).offset()) {
-            return;
-        }
-        if (expected.offset() < fetchOffsetInfo(partition, OffsetSpec.latest()).offset()) {
-            RecordFingerprint actual =
-                    fingerprints.readLastFingerprint(partition, expected.offset(), expected.offset() + 1);
-            if (expected.equals(actual) || (actual == null && settings.allowsCompaction())) {
-                return;
-            }
-        }
-        throw new KafkaException("offset " + expected.offset() + " of " + partition
-                + " no longer holds the record that group " + settings.groupId()
-                + " has read there, so Kafka was restored or its log was truncated; use a new --group that starts, in"
-                + " each partition, no later than the first record that was written after that"
-                + ", such as at the offsets that this group had when the copy was made");
-    }
-
     private @Nullable RecordFingerprint findLastRecord(TopicPartition partition, long endOffset) {
         if (endOffset == 0
                 || endOffset > fetchOffsetInfo(partition, OffsetSpec.latest()).offset()) {
@@ -161,6 +152,11 @@ final class StartResolver {
             lastOffsets.add(cursor.claim().lastOffset());
         }
         int partitionCount = cursor == null ? topics.getPartitionCount(partition.topic()) : cursor.partitionCount();
+        RecordFingerprint lastRecord = findLastRecord(partition, position.offset());
+        ReadSpan span = lastRecord == null
+                ? new ReadSpan(
+                        Math.max(0, position.offset() - FINGERPRINT_SEARCH_OFFSET_COUNT), ConsumerRecord.NO_TIMESTAMP)
+                : new ReadSpan(lastRecord.offset(), lastRecord.timestamp());
         return new Start(
                 new PartitionCursor(
                         firstOffset,
@@ -168,14 +164,16 @@ final class StartResolver {
                         position.leaderEpoch().orElse(null),
                         partitionCount,
                         null,
-                        findLastRecord(partition, position.offset())),
+                        lastRecord,
+                        span,
+                        cursor == null ? 0 : cursor.orderedPartitionCount()),
                 List.copyOf(lastOffsets.tailSet(position.offset())),
                 isSetByOperator);
     }
 
     /** Returns false for an offset in an earlier topic of the same name. */
     private boolean belongsToTopic(TopicPartition partition, CommitMetadata metadata) {
-        if (metadata.topicId() == null || metadata.topicId().equals(topics.getTopicId(partition.topic()))) {
+        if (topics.isOfPresentTopic(partition.topic(), metadata)) {
             return true;
         }
         if (metadata.kafkaClusterId() != null && !metadata.kafkaClusterId().equals(topics.getKafkaClusterId())) {

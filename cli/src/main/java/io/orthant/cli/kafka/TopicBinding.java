@@ -1,17 +1,23 @@
 package io.orthant.cli.kafka;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -27,7 +33,8 @@ final class TopicBinding {
     private final List<String> topics;
     private final boolean allowsCompaction;
     private final Map<String, String> topicIds = new HashMap<>();
-    private final Map<String, Integer> partitionCounts = new HashMap<>();
+    private final Map<String, Integer> partitionCounts = new ConcurrentHashMap<>();
+    private final Set<TopicPartition> leaderlessPartitions = new HashSet<>();
     private final String kafkaClusterId;
     private KafkaFuture<Map<ConfigResource, Config>> latestConfigs;
     private long nextPolicyCheckNanos = System.nanoTime() + POLICY_CHECK_PERIOD_NANOS;
@@ -64,6 +71,22 @@ final class TopicBinding {
         return Objects.requireNonNull(partitionCounts.get(topic));
     }
 
+    /** Answers from the latest description. */
+    boolean hasLeader(TopicPartition partition) {
+        return !leaderlessPartitions.contains(partition);
+    }
+
+    /** Returns false for a commit in another topic of the same name. */
+    boolean isOfPresentTopic(String topic, CommitMetadata metadata) {
+        return metadata.topicId() == null || metadata.topicId().equals(getTopicId(topic));
+    }
+
+    static List<TopicPartition> listPartitions(String topic, int partitionCount) {
+        return IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+    }
+
     KafkaFuture<Map<String, TopicDescription>> describeTopics() {
         return admin.describeTopics(topics).allTopicNames();
     }
@@ -76,6 +99,14 @@ final class TopicBinding {
                         + " lost; start this command again to read the new topic from its first record");
             }
             partitionCounts.merge(topic, description.partitions().size(), Math::max);
+            for (TopicPartitionInfo info : description.partitions()) {
+                TopicPartition partition = new TopicPartition(topic, info.partition());
+                if (info.leader() == null || info.leader().isEmpty()) {
+                    leaderlessPartitions.add(partition);
+                } else {
+                    leaderlessPartitions.remove(partition);
+                }
+            }
         });
     }
 

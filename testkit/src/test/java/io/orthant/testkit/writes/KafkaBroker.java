@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -40,11 +41,12 @@ final class KafkaBroker implements AutoCloseable {
     private final AtomicReference<Exception> sendFailure = new AtomicReference<>();
     private final List<Process> processes = new ArrayList<>();
     private final KafkaProducer<byte[], byte[]> producer;
+    private final String clusterId = Uuid.randomUuid().toString();
+    private final String controllerAddress;
     private Process brokerProcess;
 
     KafkaBroker(Path directory) throws IOException, InterruptedException {
         this.directory = directory;
-        String controllerAddress;
         try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 ServerSocket controller = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             address = "127.0.0.1:" + broker.getLocalPort();
@@ -67,12 +69,7 @@ final class KafkaBroker implements AutoCloseable {
                         "transaction.state.log.num.partitions=1",
                         "group.initial.rebalance.delay.ms=0",
                         "group.min.session.timeout.ms=1000"));
-        String clusterId = Uuid.randomUuid().toString();
-        if (startJava("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", configuration.toString())
-                        .waitFor()
-                != 0) {
-            throw new IOException("formatting the broker's storage failed: " + readLog());
-        }
+        formatStorage(configuration);
         brokerProcess = startJava("kafka.Kafka", configuration.toString());
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         admin = Admin.create(Map.of("bootstrap.servers", address));
@@ -96,6 +93,29 @@ final class KafkaBroker implements AutoCloseable {
         action.accept(directory.resolve("kafka"));
         brokerProcess =
                 startJava("kafka.Kafka", directory.resolve("broker.properties").toString());
+    }
+
+    /** Starts broker 2, and returns once it takes partitions. Stop it before a topic is created without an assignment. */
+    Process startSecondBroker() throws IOException, InterruptedException, ExecutionException {
+        // This creates the topic of offsets on broker 1.
+        listCommits("unused");
+        Path configuration = Files.writeString(
+                directory.resolve("broker-2.properties"),
+                String.join(
+                        "\n",
+                        "process.roles=broker",
+                        "node.id=2",
+                        "controller.quorum.voters=1@" + controllerAddress,
+                        "listeners=PLAINTEXT://127.0.0.1:0",
+                        "controller.listener.names=CONTROLLER",
+                        "broker.heartbeat.interval.ms=200",
+                        "log.dirs=" + directory.resolve("kafka-2")));
+        formatStorage(configuration);
+        Process process = startJava("kafka.Kafka", configuration.toString());
+        while (admin.describeCluster().nodes().get().size() < 2) {
+            Thread.sleep(50);
+        }
+        return process;
     }
 
     void createTopic(String topic, int partitionCount) throws InterruptedException, ExecutionException {
@@ -141,10 +161,8 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     void produceValue(String topic, int partition, String value, Duration age) {
-        producer.send(
-                new ProducerRecord<>(
-                        topic, partition, System.currentTimeMillis() - age.toMillis(), null, value.getBytes(UTF_8)),
-                (_, failure) -> sendFailure.compareAndSet(null, failure));
+        produceRecord(new ProducerRecord<>(
+                topic, partition, System.currentTimeMillis() - age.toMillis(), null, value.getBytes(UTF_8)));
     }
 
     void produceUpdate(String topic, int partition, String op, String tag, long userId) {
@@ -153,15 +171,25 @@ final class KafkaBroker implements AutoCloseable {
 
     /** Appends one record and its transaction's commit marker, which takes an offset too. */
     void produceTransaction(String topic, String value) {
+        produceTransaction(topic, value, KafkaProducer::commitTransaction);
+    }
+
+    /** Appends one record to partition 0, and lets {@code completion} commit or abort it. */
+    void produceTransaction(String topic, String value, Consumer<KafkaProducer<?, ?>> completion) {
         try (KafkaProducer<byte[], byte[]> transactional = new KafkaProducer<>(
                 Map.of("bootstrap.servers", address, "transactional.id", topic),
                 new ByteArraySerializer(),
                 new ByteArraySerializer())) {
             transactional.initTransactions();
             transactional.beginTransaction();
-            transactional.send(new ProducerRecord<>(topic, value.getBytes(UTF_8)));
-            transactional.commitTransaction();
+            transactional.send(new ProducerRecord<>(topic, 0, null, value.getBytes(UTF_8)));
+            transactional.flush();
+            completion.accept(transactional);
         }
+    }
+
+    void produceRecord(ProducerRecord<byte[], byte[]> record) {
+        producer.send(record, (_, failure) -> sendFailure.compareAndSet(null, failure));
     }
 
     /** Returns the offset after the last finished transaction. */
@@ -219,6 +247,14 @@ final class KafkaBroker implements AutoCloseable {
         producer.close(Duration.ZERO);
         admin.close(Duration.ZERO);
         processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    private void formatStorage(Path configuration) throws IOException, InterruptedException {
+        if (startJava("kafka.tools.StorageTool", "format", "-t", clusterId, "-c", configuration.toString())
+                        .waitFor()
+                != 0) {
+            throw new IOException("formatting the broker's storage failed: " + readLog());
+        }
     }
 
     private Process startJava(String mainClass, String... arguments) throws IOException {

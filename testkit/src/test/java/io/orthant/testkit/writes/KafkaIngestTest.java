@@ -1,5 +1,6 @@
 package io.orthant.testkit.writes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +41,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.StickyAssignor;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
@@ -50,7 +53,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class KafkaIngestTest {
@@ -657,9 +659,6 @@ class KafkaIngestTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Kafka does not record when a topic grew, and no added partition has an earlier record",
-            withExceptions = AssertionError.class)
     void newGroupKeepsTheOrderOfAKeyThatMovedBetweenOldPartitions() throws Exception {
         broker.createTopic("rehashed", 2);
         String template = "{\"op\":\"%s\",\"tag\":\"rehashed\",\"user_id\":%d}";
@@ -678,7 +677,8 @@ class KafkaIngestTest {
                         .thenCompose(_ -> client.updateAsync(updates, producerId, sequence));
             }
             CompletableFuture<Long> response = client.updateAsync(updates, producerId, sequence);
-            if (sequence == 1) {
+            // Without a barrier, the first request of partition 1 has both of its records.
+            if (producerId.contains("/1/")) {
                 response.thenAccept(removal::complete);
             }
             return response;
@@ -715,6 +715,96 @@ class KafkaIngestTest {
         assertThatThrownBy(() -> ingestToEnd(topic, null, client::updateAsync))
                 .hasMessageContainingAll("offset 2 of " + topic + "-0 no longer holds", "use a new --group");
         assertThat(broker.sumCommittedOffsets(topic)).isEqualTo(commitOffset);
+    }
+
+    /** The second topic stands for a restored log, which has the same first records and others in place of the aborted ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void recordsThatReplacedAbortedOnesStopTheConsumer(int sharedRecordCount) throws Exception {
+        String topic = "unaborted-" + sharedRecordCount;
+        String originalTopic = topic + "-original";
+        long timestamp = System.currentTimeMillis();
+        byte[] value = "{\"op\":\"add\",\"tag\":\"unaborted\",\"user_id\":1}".getBytes(UTF_8);
+        for (String name : List.of(originalTopic, topic)) {
+            broker.createTopic(name, 1);
+            for (int index = 0; index < sharedRecordCount; index++) {
+                broker.produceRecord(new ProducerRecord<>(name, 0, timestamp, null, value));
+            }
+        }
+        broker.flushRecords();
+        broker.produceTransaction(originalTopic, "aborted", KafkaProducer::abortTransaction);
+        Waits.waitUntil(
+                "the abort marker is written",
+                Duration.ofMinutes(1),
+                () -> broker.getStableOffset(new TopicPartition(originalTopic, 0)) == sharedRecordCount + 2);
+        // The second run compares the unchanged log.
+        ingestToEnd(originalTopic, null, client::updateAsync);
+        ingestToEnd(originalTopic, null, client::updateAsync);
+        broker.produceAdds(topic, 0, 3);
+        copyCursor(originalTopic, topic);
+
+        assertThatThrownBy(() -> ingestToEnd(topic, null, client::updateAsync))
+                .hasMessageContainingAll(topic + "-0 holds a record that was not there", "use a new --group");
+    }
+
+    /** A transaction marker stands for the record at offset 1 that compaction has deleted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterRecordsOfACompactedTopicStopTheConsumer(boolean isRequestUnfinished) throws Exception {
+        String topic = "recompacted-" + isRequestUnfinished;
+        String originalTopic = topic + "-original";
+        String value = "{\"op\":\"add\",\"tag\":\"recompacted\",\"user_id\":1}";
+        broker.createTopic(originalTopic, 1);
+        broker.produceValue(originalTopic, 0, value, Duration.ofMinutes(1));
+        broker.produceValue(originalTopic, 0, value, Duration.ofMinutes(1));
+        broker.flushRecords();
+        if (isRequestUnfinished) {
+            assertThatThrownBy(() -> ingestToEnd(originalTopic, null, CRASHING_SENDER))
+                    .hasMessageContaining("crash");
+        } else {
+            ingestToEnd(originalTopic, null, client::updateAsync);
+        }
+        broker.createTopic(topic, 1);
+        broker.produceTransaction(topic, value);
+        Waits.waitUntil(
+                "the commit marker is written",
+                Duration.ofMinutes(1),
+                () -> broker.getStableOffset(new TopicPartition(topic, 0)) == 2);
+        copyCursor(originalTopic, topic);
+        KafkaIngest.Settings settings = new KafkaIngest.Settings(
+                broker.address, List.of(topic), topic, new Properties(), null, true, false, true, false);
+
+        assertThatThrownBy(() -> ingestToEnd(settings, client::updateAsync, client::proposeCursorAsync))
+                .hasMessageContainingAll("log was truncated", "use a new --group");
+    }
+
+    @Test
+    void partitionWithoutALeaderStopsNoOther() throws Exception {
+        Process secondBroker = broker.startSecondBroker();
+        try {
+            broker.createTopic(new NewTopic("leaderless", Map.of(0, List.of(1), 1, List.of(2))));
+            broker.produceUpdate("leaderless", 1, "add", "leaderless", 0);
+            broker.produceAdds("leaderless", 1, 2);
+            ingestToEnd("leaderless", null, client::updateAsync);
+        } finally {
+            secondBroker.destroy();
+            secondBroker.waitFor();
+        }
+        broker.produceAdds("leaderless", 2, 3);
+        KafkaIngest ingest = new KafkaIngest(
+                createSettings("leaderless", new Properties()),
+                IdType.INTEGER,
+                client::updateAsync,
+                client::proposeCursorAsync,
+                () -> CompletableFuture.completedFuture("first"));
+        FutureTask<Long> run = new FutureTask<>(ingest::ingestRecords);
+        Thread.ofPlatform().start(run);
+
+        Waits.waitUntil("partition 0 is applied", Duration.ofSeconds(50), () -> client.count("leaderless") == 3);
+
+        assertThat(run).as("--stop-at-end waits for partition 1").isNotDone();
+        ingest.stopAndAwait();
+        assertThat(run.get()).isEqualTo(1);
     }
 
     @Test
@@ -853,6 +943,12 @@ class KafkaIngestTest {
                 .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), commit))
                 .all()
                 .get();
+    }
+
+    private static void copyCursor(String sourceTopic, String targetTopic) throws Exception {
+        CursorResponse cursor =
+                client.proposeCursorAsync(getProducerId(sourceTopic), 0, "").join();
+        client.proposeCursorAsync(getProducerId(targetTopic), 1, cursor.value()).join();
     }
 
     private static String getTopicId(String topic) throws Exception {

@@ -1,0 +1,87 @@
+package io.orthant.cli.kafka;
+
+import io.orthant.server.ingest.IdScheme;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the timestamps of a topic's {@link GrowthBarriers}. Kafka does not record a growth, but it precedes the first record of the
+ * added partitions. So each timestamp before which the highest partitions have no record is a barrier. Before the last of them, only
+ * the records themselves show that a key has moved between old partitions. It blocks, and any thread may call it.
+ */
+final class BarrierPlanner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BarrierPlanner.class);
+
+    private final Admin admin;
+    private final MergingReader reader;
+    private final IdScheme idScheme;
+
+    BarrierPlanner(Admin admin, MergingReader reader, IdScheme idScheme) {
+        this.admin = admin;
+        this.reader = reader;
+        this.idScheme = idScheme;
+    }
+
+    /** @param positions by partition, the offset before which the group has applied all records */
+    NavigableSet<Long> findBarrierTimestamps(String topic, int partitionCount, Map<TopicPartition, Long> positions) {
+        NavigableSet<Long> timestamps = new TreeSet<>();
+        // An empty partition may have been added before now.
+        long minTimestamp = System.currentTimeMillis();
+        Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
+                fetchOffsets(topic, partitionCount, OffsetSpec.forTimestamp(0));
+        for (int index = partitionCount - 1; index > 0; index--) {
+            ListOffsetsResultInfo first = firstRecords.get(new TopicPartition(topic, index));
+            if (first != null && first.offset() >= 0) {
+                minTimestamp = Math.min(minTimestamp, first.timestamp());
+            }
+            timestamps.add(minTimestamp);
+        }
+        Map<TopicPartition, Long> endOffsets = fetchRequiredOffsets(topic, partitionCount, timestamps.last());
+        Map<TopicPartition, Long> startOffsets = new HashMap<>();
+        long offsetCount = 0;
+        for (Map.Entry<TopicPartition, ListOffsetsResultInfo> first : firstRecords.entrySet()) {
+            long startOffset = Math.max(first.getValue().offset(), positions.getOrDefault(first.getKey(), 0L));
+            long endOffset = endOffsets.getOrDefault(first.getKey(), 0L);
+            if (startOffset < endOffset) {
+                startOffsets.put(first.getKey(), startOffset);
+                offsetCount += endOffset - startOffset;
+            }
+        }
+        if (startOffsets.size() > 1) {
+            LOGGER.info(
+                    "Reading {} offsets of topic {} ahead, for keys that changed their partition", offsetCount, topic);
+            reader.readRecords(
+                    startOffsets, endOffsets, new MovedKeyDetector(timestamps, idScheme, partitionCount)::addRecord);
+        }
+        return timestamps;
+    }
+
+    /** Returns, by partition, the offset that the group must reach before records from {@code timestamp} on apply. */
+    Map<TopicPartition, Long> fetchRequiredOffsets(String topic, int partitionCount, long timestamp) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        // The end offsets are read first, so that they include no record after the barrier that the second call misses.
+        fetchOffsets(topic, partitionCount, OffsetSpec.latest())
+                .forEach((partition, end) -> offsets.put(partition, end.offset()));
+        fetchOffsets(topic, partitionCount, OffsetSpec.forTimestamp(timestamp)).forEach((partition, first) -> {
+            if (first.offset() >= 0) {
+                offsets.put(partition, first.offset());
+            }
+        });
+        return offsets;
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(String topic, int partitionCount, OffsetSpec spec) {
+        Map<TopicPartition, OffsetSpec> specs = TopicBinding.listPartitions(topic, partitionCount).stream()
+                .collect(Collectors.toMap(partition -> partition, _ -> spec));
+        return TopicBinding.awaitResult(admin.listOffsets(specs).all(), "cannot list the offsets of topic " + topic);
+    }
+}
