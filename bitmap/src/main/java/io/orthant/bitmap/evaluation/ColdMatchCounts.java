@@ -27,6 +27,7 @@ final class ColdMatchCounts {
     /** The positions of the added tags among the pattern's matches. */
     private final BitSet addedMatches = new BitSet();
 
+    private final long[] digitWords = new long[Bitsets.WORDS];
     private final MemoryAccount account;
     private final NativeSegment segment;
     private final int digitCount;
@@ -95,18 +96,37 @@ final class ColdMatchCounts {
         segment.release();
     }
 
-    private void addTile(long tile, long[] words) {
+    /** Adds {@code carries} to the lowest digit, and overwrites them. */
+    private void addTile(long tile, long[] carries) {
+        long address = segment.getAddress() + tile * Bitsets.BYTES;
+        boolean hasCarry = true;
+        for (int digit = 0; digit < digitCount && hasCarry; digit++) {
+            Memory.read(address + digit * digitBytes, digitWords);
+            hasCarry = addCarries(digitWords, carries);
+            Memory.write(address + digit * digitBytes, digitWords);
+        }
+        for (int digit = 0; digit < digitCount && hasCarry; digit++) {
+            Memory.read(address + digit * digitBytes, digitWords);
+            setBits(digitWords, carries);
+            Memory.write(address + digit * digitBytes, digitWords);
+        }
+    }
+
+    /** Leaves the carries into the next digit in {@code carries}, and returns whether there are any. */
+    private static boolean addCarries(long[] words, long[] carries) {
+        long allCarries = 0;
         for (int index = 0; index < words.length; index++) {
-            long address = segment.getAddress() + tile * Bitsets.BYTES + (long) index * Long.BYTES;
-            long carry = words[index];
-            for (int digit = 0; digit < digitCount && carry != 0; digit++) {
-                long word = Memory.getLong(address + digit * digitBytes);
-                Memory.putLong(address + digit * digitBytes, word ^ carry);
-                carry &= word;
-            }
-            for (int digit = 0; digit < digitCount && carry != 0; digit++) {
-                Memory.putLong(address + digit * digitBytes, Memory.getLong(address + digit * digitBytes) | carry);
-            }
+            long carry = words[index] & carries[index];
+            words[index] ^= carries[index];
+            carries[index] = carry;
+            allCarries |= carry;
+        }
+        return allCarries != 0;
+    }
+
+    private static void setBits(long[] words, long[] bits) {
+        for (int index = 0; index < words.length; index++) {
+            words[index] |= bits[index];
         }
     }
 
