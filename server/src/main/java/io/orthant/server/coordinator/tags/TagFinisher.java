@@ -46,9 +46,9 @@ final class TagFinisher {
                 });
     }
 
-    /** No operation has a negative renewal count, so this step changes nothing. */
-    CompletableFuture<Boolean> isUndecided(long operationId, WriteOptions options) {
-        return writes.applyTagStep(new TagStep.Expire(operationId, -1), options)
+    /** Also keeps the position of {@code waitingAttemptId} in the queue for the locks. */
+    CompletableFuture<Boolean> isUndecided(long operationId, long waitingAttemptId, WriteOptions options) {
+        return writes.applyTagStep(TagStep.Expire.createPoll(operationId, waitingAttemptId), options)
                 .thenApply(reply -> Decision.decode(reply).status() == Decision.Status.UNDECIDED);
     }
 

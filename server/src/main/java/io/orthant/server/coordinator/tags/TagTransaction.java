@@ -183,7 +183,7 @@ final class TagTransaction {
         loop.schedule(environment.random().nextLong(pollNanos / 2, pollNanos), () -> pause.complete(null));
         // Each Begin is logged, so a large one is repeated only once the locks may be free.
         return pause.thenCompose(_ -> isLarge
-                        ? finisher.isUndecided(admission.operationId(), getRemainingTimeout())
+                        ? finisher.isUndecided(admission.operationId(), begin.attemptId(), getRemainingTimeout())
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(isUndecided -> isUndecided
                         ? awaitLocks(begin, Math.min(2 * pollNanos, MAX_POLL_NANOS))

@@ -39,7 +39,6 @@ final class TagLockQueue {
         /** The last operation that was admitted before this one was first blocked. */
         final long lastEarlierId;
 
-        long blockingId;
         long lastPollNanos;
         long precedenceNanos = MIN_PRECEDENCE_NANOS;
 
@@ -115,7 +114,6 @@ final class TagLockQueue {
         Waiter waiter = waitersByAttemptId.computeIfAbsent(
                 begin.attemptId(), _ -> isFull() ? null : new Waiter(begin.operation(), registry.lastId()));
         if (waiter != null) {
-            waiter.blockingId = admission.operationId();
             waiter.lastPollNanos = loop.getNanoTime();
         }
     }
@@ -127,11 +125,11 @@ final class TagLockQueue {
             return;
         }
         // A large operation polls the state of the one that blocks it, instead of repeating its Begin.
-        for (Waiter waiter : waitersByAttemptId.values()) {
-            if (waiter.blockingId == expire.operationId() && waiter.operation.isLarge()) {
+        waitersByAttemptId.forEach((attemptId, waiter) -> {
+            if (expire.equals(TagStep.Expire.createPoll(expire.operationId(), attemptId))) {
                 waiter.recordPoll(loop.getNanoTime());
             }
-        }
+        });
     }
 
     /** Returns whether {@code begin} may join or supersede an operation that a waiter waits for. */

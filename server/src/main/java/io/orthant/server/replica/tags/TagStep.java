@@ -39,7 +39,12 @@ public sealed interface TagStep {
     record Renew(long operationId) implements RegistryStep {}
 
     /** Aborts the operation, unless it is decided or has had more than {@code renewalCount} renewals. The reply is a {@link Decision}. */
-    record Expire(long operationId, long renewalCount) implements RegistryStep {}
+    record Expire(long operationId, long renewalCount) implements RegistryStep {
+        /** Returns a step that names a waiting {@link Begin}. No operation has a negative renewal count, so it changes nothing. */
+        public static Expire createPoll(long operationId, long attemptId) {
+            return new Expire(operationId, attemptId | Long.MIN_VALUE);
+        }
+    }
 
     /** Commits or aborts the operation, unless it is decided already. The reply is a {@link Decision}. */
     record Decide(long operationId, boolean commits) implements RegistryStep {}

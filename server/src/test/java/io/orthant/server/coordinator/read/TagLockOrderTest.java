@@ -86,6 +86,27 @@ class TagLockOrderTest {
                 .isEqualTo(2);
     }
 
+    /** The large drop and the save wait for the same replace, and both poll its state. */
+    @Test
+    void pollsOfAnotherOperationDoNotKeepAWaiterThatHasGivenUp() {
+        List<String> names = new ArrayList<>(List.of("source", "long"));
+        IntStream.range(0, 2_000).forEach(index -> names.add("absent:" + index));
+        TagStep.Begin drop = new TagStep.Begin(7, new TagOperation.Drop(new TagSet(names, List.of())), null);
+        Admission firstSave = beginSave(1);
+        applyStep(drop);
+        TagReplacement replacement = simulation.awaitResult(node.tags().beginReplacement(TagSet.ofName("long"), WRITE));
+        abortOperation(firstSave.operationId());
+        assertThat(Admission.decode(applyStep(drop)).status()).isEqualTo(Admission.Status.BLOCKED);
+        CompletableFuture<?> waitingSave =
+                node.tags().saveTag("long", "source", false, WriteOptions.withTimeout(Duration.ofMinutes(1)));
+
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(beginSave(2).status()).isEqualTo(Admission.Status.ADMITTED);
+        simulation.awaitResult(replacement.commit());
+        simulation.awaitResult(waitingSave);
+    }
+
     @Test
     void anOperationThatWaitsForALongReplaceBlocksNoOther() {
         TagReplacement replacement = simulation.awaitResult(node.tags().beginReplacement(TagSet.ofName("long"), WRITE));
