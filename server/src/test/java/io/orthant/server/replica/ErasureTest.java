@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deleted data that no segment file holds must leave the log within an hour too. */
 class ErasureTest extends ReplicaHostFixture {
@@ -88,6 +89,32 @@ class ErasureTest extends ReplicaHostFixture {
         assertThat(after.versions().isEmpty()).isTrue();
         assertThat(after.versions().forgottenId()).isOne();
         assertThat(after.computeDigest()).isEqualTo(before.computeDigest());
+    }
+
+    @Test
+    @ExpectedToFail(value = "records expire in the order of their operations", withExceptions = AssertionError.class)
+    void nameOfADroppedTagLeavesTheLogWhileAnEarlierReplaceIsOpen() {
+        applyOperation(new Operation.ChangeTags(new TagStep.Stage(1, new TagOperation.Replace(TagSet.ofName("open")))));
+        applyOperation(new Operation.ChangeTags(new TagStep.Stage(2, new TagOperation.Drop(TagSet.ofName(SECRET)))));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(2, true, 0)));
+        applyOperation(new Operation.ChangeTags(new TagStep.Resolve(3, false, 0)));
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "records expire by the range's clock", withExceptions = AssertionError.class)
+    void nameOfADroppedTagLeavesTheLogOfARangeWithoutALeader() {
+        startNode("n2");
+        changeMembers(0, "n1", "n2");
+        dropTags(1, TagSet.ofName(SECRET));
+        stopNode("n2");
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
     }
 
     private void dropTags(long operationId, TagSet targets) {
