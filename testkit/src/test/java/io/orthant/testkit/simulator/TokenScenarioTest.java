@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations that race with other changes, or that some of five nodes miss. */
 class TokenScenarioTest {
@@ -215,6 +216,31 @@ class TokenScenarioTest {
         }
         assertThat(controller.findCore().getView().getMetadata().size()).isBetween(500, 502);
         assertThat(List.of(BOOTSTRAP_TOKEN, TOKEN, "secret-519")).noneMatch(token -> isAccepted(target, token));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void nodeThatIsCutOffRightAfterItsJoinIsPendingOrRefusesTheToken() {
+        SimulatedCluster growing =
+                new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(4, 16 << 20), _ -> "", 3);
+        Simulation growth = growing.getSimulation();
+        growing.initialize();
+        SimulatedNode founder = growing.getNode("n1");
+        growth.awaitResult(addToken(founder, NAME, TOKEN));
+        SimulatedNode joiner = growing.addNode();
+        growth.waitUntil(
+                () -> joiner.findCore() != null && joiner.findCore().getTokens().findPrincipal(TOKEN) != null, TIMEOUT);
+        growth.getNetwork().isolateNode(joiner.getNodeId());
+
+        List<String> pendingNodeIds =
+                growth.awaitResult(founder.findCore().getTokens().revokeToken(NAME, TIMEOUT));
+
+        TokenRegistry tokens = joiner.findCore().getTokens();
+        boolean isAccepted = growth.awaitResult(
+                tokens.awaitFreshness().handle((_, failure) -> failure == null && tokens.findPrincipal(TOKEN) != null));
+        assertThat(isAccepted && !pendingNodeIds.contains(joiner.getNodeId()))
+                .as("accepts the token without being pending")
+                .isFalse();
     }
 
     private void checkRefusesBootstrapTokenAfterRestart(SimulatedNode node) {

@@ -22,6 +22,10 @@ enum TagFailure {
     <T> CompletableFuture<T> translateFailure(Throwable failure) {
         OrthantException error = OrthantException.from(failure);
         boolean isUnavailable = error.getCode() == ErrorCode.RANGE_UNAVAILABLE;
+        if (this == REJECTED && error.getCode() == ErrorCode.TAG_INCOMPLETE) {
+            // A read under the locks failed. Its error lists no ranges, and advises to repeat a query.
+            return CompletableFuture.failedFuture(createError(error.getCode(), getCause(error), error));
+        }
         if (this == REJECTED && !isUnavailable && error.getCode() != ErrorCode.TIMEOUT) {
             return CompletableFuture.failedFuture(
                     error.getFailedRanges().isEmpty()
@@ -31,10 +35,13 @@ enum TagFailure {
                                     error.getDetail().replace(WriteResult.PARTLY_DURABLE_CLAUSE, ""),
                                     error));
         }
-        // The first clause of a detail gives the cause, while the rest and the timeout's value hold for one step only.
-        String cause = error.getDetail().split("; ", 2)[0].replaceAll("timeout_ms=\\d+", "timeout_ms");
         return CompletableFuture.failedFuture(
-                createError(isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT, cause, error));
+                createError(isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT, getCause(error), error));
+    }
+
+    /** The first clause of a detail gives the cause, while the rest and the timeout's value hold for one step only. */
+    private static String getCause(OrthantException error) {
+        return error.getDetail().split("; ", 2)[0].replaceAll("timeout_ms=\\d+", "timeout_ms");
     }
 
     private OrthantException createError(ErrorCode code, String cause, OrthantException stepError) {

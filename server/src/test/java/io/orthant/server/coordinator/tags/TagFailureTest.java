@@ -25,4 +25,18 @@ class TagFailureTest {
         assertThat(error.getDetail())
                 .isEqualTo("too many producer IDs; reuse a producer_id; this attempt changed no tag");
     }
+
+    @Test
+    void operationWhoseReadMetAnIncompleteTagIsRejectedInAllRanges() {
+        OrthantException readError = new OrthantException(
+                ErrorCode.TAG_INCOMPLETE,
+                "a save, replace or drop of a tag had reached only some ranges; repeat the query");
+
+        OrthantException error = OrthantException.from(
+                TagFailure.REJECTED.translateFailure(readError).exceptionNow());
+
+        assertThat(error.getCode()).isEqualTo(ErrorCode.TAG_INCOMPLETE);
+        assertThat(error.getFailedRanges()).containsExactly(new FailedRange(0, null, FailedRange.Outcome.REJECTED));
+        assertThat(error.getDetail()).endsWith("only some ranges; this attempt changed no tag");
+    }
 }
