@@ -30,6 +30,9 @@ public final class RowDictionary {
     /** Mapping a listed row to its ID takes at least this many times as long as a direct one. */
     private static final int LISTED_ROW_COST = 8;
 
+    /** Bounds the direct rows that {@link #findLastId} adds to make up for a scan of the appended IDs. */
+    private static final int MAX_SCAN_TILE_FACTOR = 16;
+
     private final NativeHeap heap;
     private IdInterval interval;
     private TileMap tiles;
@@ -189,11 +192,12 @@ public final class RowDictionary {
 
     /**
      * Returns the end of an interval from {@code fromId} on whose rows {@link #toIds} maps about as fast as {@code rowCount} direct
-     * rows, or {@link Long#MAX_VALUE}.
+     * rows, or {@link Long#MAX_VALUE}. Selecting an interval scans all appended IDs, so with many of them it has more direct tiles.
      */
     public long findLastId(long fromId, int rowCount) {
+        int tileFactor = Math.clamp(listed.appended.getCount() / TileMap.TILE_ROWS, 1, MAX_SCAN_TILE_FACTOR);
         return Math.min(
-                tiles.findLastId(fromId, Math.ceilDiv(rowCount, TileMap.TILE_ROWS)),
+                tiles.findLastId(fromId, tileFactor * Math.ceilDiv(rowCount, TileMap.TILE_ROWS)),
                 listed.findLastId(fromId, Math.ceilDiv(rowCount, LISTED_ROW_COST)));
     }
 

@@ -157,6 +157,27 @@ class RowDictionaryTest {
         }
     }
 
+    /** Each interval of an export scans all appended IDs. */
+    @Test
+    void guessedTilesOfAppendedIdsTakeFewIntervals() {
+        RowDictionary dictionary = RowDictionary.create(heap, IdInterval.ALL);
+        mapIds(
+                dictionary,
+                Kind.ADD,
+                IdSet.of(IntStream.range(0, 1_300_000)
+                        .mapToLong(user -> 607L * user)
+                        .toArray()));
+        assertThat(dictionary.getTiles().getDirectTileCount()).isGreaterThan(12_000);
+
+        int intervalCount = 0;
+        for (long lastId = -1; lastId != Long.MAX_VALUE; intervalCount++) {
+            lastId = dictionary.findLastId(lastId + 1, 4 * TileMap.TILE_ROWS);
+        }
+
+        assertThat(intervalCount).isLessThan(200);
+        dictionary.release();
+    }
+
     private static IdSet mapIds(RowDictionary dictionary, Kind kind, IdSet ids) {
         UpdateBatch.Cursor update = dictionary
                 .toRows(new UpdateBatch.Builder().append(kind, "tag", ids).build(), NO_SUPPRESSED_ROWS)
