@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * earlier terms and has one proposal per cursor in flight. Only the event loop may call it.
  */
 final class CursorService {
-    /** About 5 MB for Kafka partitions, and 20 MB at most. */
+    /** About 8 MB for Kafka partitions, and 20 MB at most. */
     static final int MAX_CURSOR_COUNT = 20_000;
 
     private static final String PRODUCER_ID = Write.NODE_PRODUCER_PREFIX + "cursors";
@@ -34,6 +34,10 @@ final class CursorService {
     private final Transport transport;
     private final LocalReplicas replicas;
     private final Set<String> busyProducerIds = new HashSet<>();
+
+    /** The proposals of new cursors whose outcome is unknown. They count against the limit. */
+    private int pendingCreationCount;
+
     private long lastSequence;
 
     CursorService(Transport transport, LocalReplicas replicas) {
@@ -54,8 +58,11 @@ final class CursorService {
         }
         Cursor stored = Cursors.readCursor(view.metadata(), request.producerId());
         boolean isSuccessor = request.proposal().sequence() == stored.sequence() + 1;
+        boolean isNew = isSuccessor && stored.sequence() == 0;
         boolean exceedsLimit =
-                isSuccessor && stored.sequence() == 0 && Cursors.countCursors(view.metadata()) >= MAX_CURSOR_COUNT;
+                isNew && Cursors.countCursors(view.metadata()) + pendingCreationCount >= MAX_CURSOR_COUNT;
+        int creationCount = isNew && !exceedsLimit ? 1 : 0;
+        pendingCreationCount += creationCount;
         Operation operation = isSuccessor && !exceedsLimit
                 ? Cursors.createUpdate(request.producerId(), request.proposal())
                 : READ_BARRIER;
@@ -63,6 +70,7 @@ final class CursorService {
         replica.proposeWrite(
                 new Write(view.descriptor().interval(), PRODUCER_ID, lastSequence, operation), (outcome, _) -> {
                     busyProducerIds.remove(request.producerId());
+                    pendingCreationCount -= creationCount;
                     Cursor result = outcome == Outcome.DONE
                             ? Cursors.readCursor(replica.getView().metadata(), request.producerId())
                             : null;

@@ -247,7 +247,7 @@ final class FakeCluster {
     }
 
     /** The write path uses a few methods of wide interfaces; calling any other fails the test. */
-    private static <T> T implementPartly(Class<T> type, Map<String, Function<Object[], Object>> methods) {
+    static <T> T implementPartly(Class<T> type, Map<String, Function<Object[], Object>> methods) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(),
                 new Class<?>[] {type},
