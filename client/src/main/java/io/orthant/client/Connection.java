@@ -2,6 +2,7 @@ package io.orthant.client;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -96,7 +97,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void discardChannel() {
         if (channel.isActive()) {
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            try {
+                channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            } catch (ChannelException ignored) {
+                // Some systems refuse options once the peer has reset the connection, which then delivers nothing more.
+            }
             channel.pipeline().firstContext().close();
         }
     }
