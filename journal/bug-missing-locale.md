@@ -10,6 +10,6 @@ as U+FFFD, which is valid in IDs and tags.
 **Fix.** The script asks `locale charmap`, and also switches to `C.UTF-8` if that warns: one missing category, such as `LC_TIME`, makes the
 JVM lose all of them. `ArgumentChecks` refuses U+FFFD in any argument. Refusing it only outside UTF-8 locales would miss Latin-1 bytes in a UTF-8 one.
 
-**Cost.** One more process per start. A name that really contains U+FFFD needs the API, a client or `--file`.
+**Cost.** One more process per start. It also refused names that really contain U+FFFD, until [the launcher counted those](bug-valid-replacement-character.md).
 
 **Tests.** `DeleteUsersArgumentsTest.readsUtf8IfALocaleIsNotInstalled` and `refusesUndecodableBytes`.

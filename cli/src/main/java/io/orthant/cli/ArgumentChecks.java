@@ -14,9 +14,16 @@ final class ArgumentChecks {
     static void checkArguments(ParseResult root) {
         List<CommandLine> commands = root.asCommandLineList();
         List<String> arguments = root.originalArgs();
+        // The JVM substitutes it for undecodable bytes, and it is valid in tags and IDs. The launcher counts the valid
+        // ones.
+        long replacementCount = String.join("", arguments)
+                .chars()
+                .filter(character -> character == REPLACEMENT_CHARACTER)
+                .count();
+        boolean hasSubstitutions = replacementCount != Long.getLong("orthant.replacementCharacterCount", 0)
+                || !"UTF-8".equals(System.getProperty("sun.jnu.encoding"));
         for (String argument : arguments) {
-            // The JVM substitutes it for undecodable bytes, and it is valid in tags and IDs.
-            if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            if (hasSubstitutions && argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
                 throw new ParameterException(
                         commands.getLast(),
                         "argument '" + argument + "' is not valid " + System.getProperty("sun.jnu.encoding")

@@ -54,6 +54,18 @@ class DeleteUsersArgumentsTest {
     }
 
     @Test
+    void acceptsAValidReplacementCharacterButNoUndecodableByteBesideIt() throws IOException {
+        String output = shell.runScript("""
+                export LC_ALL=C.UTF-8
+                "$ORTHANT" delete-users $'j\\xef\\xbf\\xbdrg' $'\\xef\\xbf\\xbd' >/dev/null
+                "$ORTHANT" delete-users $'j\\xef\\xbf\\xbdrg' $'j\\xf6rg' || echo $?
+                """);
+
+        assertThat(output).isEqualTo("2\n");
+        assertThat(deletions).singleElement().asString().contains("j\uFFFDrg");
+    }
+
+    @Test
     void refusesAnIdThatReadsAsAHelpOption() throws IOException {
         assertThat(shell.tryOrthant("delete-users", "-Vx9Qa").exitCode()).isEqualTo(2);
         assertThat(shell.tryOrthant("delete-users", "k3JdQw", "-h").exitCode()).isEqualTo(2);
