@@ -10,10 +10,26 @@ With a small proxy of that kind and a node that was killed midway, a client got 
 **Fix, in part.** RFC 9110 requires a proxy to name in `Via` the protocol in which it received the request. A node now refuses a text export
 without `end_marker` if an entry names 1.0, as it refuses a direct HTTP/1.0 request.
 
-**What remains.** A proxy that omits `Via`, or downgrades only its response, sends the same request as a direct client, so the node cannot refuse it.
-The body cannot help: its format is fixed, and a cut after a line is byte for byte the complete export of a smaller audience. Only a header can,
-and the only one that existing clients check is `Content-Length`. The node would have to write the whole export to disk before its first byte,
-up to gigabytes for each export in progress, and a proxy that streams may drop that header too. That was not built.
+**What remains, and why no node can fix it.** Take a proxy that omits `Via` and ends its responses by closing the connection. Let A be the export of users 1 and 70000, whose node is killed after the first line,
+and B the complete export of user 1.
+
+1. The proxy's request equals that of a direct client, which must be served. So both get status 200.
+2. Programs that follow the released docs read each line as an ID, so B's body is exactly `1\n`. That is also what A has sent.
+3. A killed node sends nothing more, and the proxy removes the framing. So the two differ at most in a header, and existing programs check none but `Content-Length`, which belongs to the framing.
+
+The client therefore cannot tell A from B. Only a change of the client can, and that is `end_marker`. Requiring it would break every program that exports directly, and protect none until it also checks the marker.
+
+**Failed attempt.** `Content-Length` instead of chunks would help behind proxies that keep it. A mock that sent 2 of 8 bytes and closed gave these results, with nginx 1.22 and Python 3.11:
+
+| Client | Chunks | `Content-Length` |
+|---|---|---|
+| curl, direct | error | error |
+| curl in HTTP/1.0, through nginx | **complete** | error |
+| The same, with a body filter (`ssi on`) | **complete** | **complete** |
+| Python's `urllib`, direct, `read(65536)` in a loop | error | **complete** |
+| The same, iterating over lines | **complete** | **complete** |
+
+So it leaves the bug behind some proxies, and brings it to direct clients that detect a truncation today. The node would also have to read the whole audience before its first byte. It was not built.
 
 **Cost.** A program behind a proxy that names 1.0 must set `end_marker`.
 
