@@ -13,4 +13,4 @@ What remains uncharged is up to 48 KiB per connection, which is 384 MiB at 8,192
 
 **Cost.** A heap below 1 GiB takes fewer connections: 2,048 at 256 MiB.
 
-**Test.** `HttpServerTest.chargesHeaderFieldsBeyondAnOrdinaryRequest`. The connection limit has no test of its own.
+**Test.** `HttpServerTest.chargesHeaderFieldsBeyondAnOrdinaryRequest`. `HttpLimitsTest` checks the limit on connections on a real node.

@@ -39,7 +39,7 @@ Ordinary counts showed no cost beyond the noise. These are three alternating run
 | p99, ms | 8.4, 9.5, 8.8 | 8.7, 10.7, 6.0 |
 | Cores used | 1.1, 0.9, 0.9 | 1.0, 1.1, 0.9 |
 
-**What remains.** A pattern loads each evicted tag whole for every 64 tiles. With a budget of 64 MiB, 60 concurrent counts of `ANY(t*)` over 15 tags of 8 MiB all timed out; the nodes peaked at 790 MiB.
+**What remains.** A pattern loads each evicted tag whole for every 64 tiles. With a budget of 64 MiB, 60 concurrent counts of `ANY(t*)` over 15 tags of 8 MiB all timed out; the nodes peaked at 790 MiB. See [bug-pattern-reloads-cold-tags.md](bug-pattern-reloads-cold-tags.md).
 
 **Tests.** `SmallHeapTest`, scenarios `THRESHOLDS_ON_MANY_THREADS` and `BREAKDOWN_OF_DENSE_RANGE`, ran out of memory before the fix. `QueryMemoryTest` has the two restored bounds, and a test for each of the first three
 bounds above, which fails without it. `TaskMemoryTest`, `EvaluationTaskTest` and `ReadMemoryTest` cover the waiting and the restart.
