@@ -35,6 +35,7 @@ final class SnapshotReceiver {
 
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_RETRY_COUNT = 6;
+    private static final long KEEPALIVE_OFFSET = -1;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** Ten heartbeats. */
@@ -145,6 +146,12 @@ final class SnapshotReceiver {
         private @Nullable RangeState state;
         private long offset;
         private @Nullable ChunkRequest request;
+
+        /** Has a negative offset, which is new for each sending of {@link #request}. The sender answers it without bytes. */
+        private @Nullable ChunkRequest probe;
+
+        private long probeOffset = KEEPALIVE_OFFSET;
+        private int retryCount;
         private EventLoop.@Nullable Timer retryTimer;
         private EventLoop.@Nullable Timer keepaliveTimer;
 
@@ -164,21 +171,35 @@ final class SnapshotReceiver {
                 request = new ChunkRequest(transferId, getCurrentFile().name(), offset);
                 long delayNanos =
                         Math.max(0, nextRequestNanos - environment.loop().getNanoTime());
-                retryTimer = environment.loop().schedule(delayNanos, () -> sendRequest(0));
+                retryCount = 0;
+                retryTimer = environment.loop().schedule(delayNanos, () -> {
+                    sendRequest();
+                    scheduleProbe();
+                });
             }
         }
 
         void handleChunk(ChunkResponse response) {
-            if (!new ChunkRequest(transferId, response.fileName(), response.offset()).equals(request)) {
+            ChunkRequest answered = new ChunkRequest(transferId, response.fileName(), response.offset());
+            if (answered.equals(probe)) {
+                // Responses keep their order, so the chunk or its request was lost.
+                sendRequest();
+            }
+            if (!answered.equals(request)) {
                 return;
             }
             request = null;
+            probe = null;
             Objects.requireNonNull(retryTimer).cancel();
             byte[] bytes = response.bytes();
             if (bytes == null || bytes.length == 0) {
                 finish(false);
                 return;
             }
+            // The chunks of the other transfers from that node have waited behind this one.
+            transfers.values().stream()
+                    .filter(other -> other.senderNodeId.equals(senderNodeId))
+                    .forEach(other -> other.retryCount = 0);
             long nowNanos = environment.loop().getNanoTime();
             nextRequestNanos = nowNanos + Math.max(0, nextRequestNanos - nowNanos) + bytes.length * NANOS_PER_BYTE;
             environment.metrics().counter("orthant.snapshot.received.bytes").increment(bytes.length);
@@ -189,13 +210,21 @@ final class SnapshotReceiver {
             return offer.image().files().get(files.size());
         }
 
-        private void sendRequest(int retryCount) {
-            if (retryCount > MAX_RETRY_COUNT) {
-                finish(false);
-                return;
-            }
+        private void sendRequest() {
             host.getTransport().send(senderNodeId, Transport.Lane.BULK, Objects.requireNonNull(request));
-            retryTimer = environment.loop().schedule(RETRY_NANOS, () -> sendRequest(retryCount + 1));
+            probe = new ChunkRequest(transferId, request.fileName(), --probeOffset);
+        }
+
+        /** A late chunk may only be queued on a slow link, where repeating the request would lengthen the queue without end. */
+        private void scheduleProbe() {
+            retryTimer = environment.loop().schedule(RETRY_NANOS, () -> {
+                if (++retryCount > MAX_RETRY_COUNT) {
+                    finish(false);
+                } else {
+                    host.getTransport().send(senderNodeId, Transport.Lane.BULK, Objects.requireNonNull(probe));
+                    scheduleProbe();
+                }
+            });
         }
 
         private void writeChunk(byte[] bytes) throws IOException {
@@ -227,7 +256,11 @@ final class SnapshotReceiver {
             keepaliveTimer = environment.loop().schedule(RETRY_NANOS, () -> {
                 if (request == null && !localNames.isEmpty()) {
                     String name = offer.image().files().getFirst().name();
-                    host.getTransport().send(senderNodeId, Transport.Lane.BULK, new ChunkRequest(transferId, name, -1));
+                    host.getTransport()
+                            .send(
+                                    senderNodeId,
+                                    Transport.Lane.BULK,
+                                    new ChunkRequest(transferId, name, KEEPALIVE_OFFSET));
                 }
                 scheduleKeepalive();
             });

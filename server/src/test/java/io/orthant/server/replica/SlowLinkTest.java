@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SlowLinkTest extends AdmissionFixture {
@@ -68,6 +69,40 @@ class SlowLinkTest extends AdmissionFixture {
         assertThat(sentMessages).filteredOn(ChunkResponse.class::isInstance).hasSizeGreaterThan(2);
         assertThat(sentMessages.stream().filter(SnapshotOffer.class::isInstance).count())
                 .isBetween(1L, 2L);
+    }
+
+    @Test
+    void concurrentTransfersFetchEachChunkOnce() {
+        long rangeChunkCount = 1L << 40;
+        for (int index = 3; index > 0; index--) {
+            split(index * rangeChunkCount);
+        }
+        for (int index = 0; index < 4; index++) {
+            long rangeId = index * rangeChunkCount;
+            IdInterval interval =
+                    hosts.get("n1").findReplica(rangeId).getDescriptor().interval();
+            long[] userIds = new SplittableRandom(1)
+                    .longs(600_000, interval.firstId(), interval.lastId())
+                    .sorted()
+                    .toArray();
+            assertThat(propose(rangeId, createWrite(interval, ++sequence, UpdateBatch.Kind.ADD, userIds)))
+                    .isEqualTo(Outcome.DONE);
+        }
+        limitBandwidth();
+
+        List<Replica> replicas = hosts.get("n1").getReplicas().stream()
+                .filter(replica -> replica.getRangeId() >= 0)
+                .toList();
+        replicas.forEach(replica -> replica.changeMembers(Set.of("n1", "n2", "n4"), _ -> {}));
+        simulation.runFor(Duration.ofSeconds(9));
+
+        assertThat(hosts.get("n4").getReplicas()).hasSameSizeAs(replicas);
+        assertThat(sentMessages.stream()
+                        .flatMap(message -> message instanceof ChunkResponse chunk && chunk.bytes() != null
+                                ? Stream.of(chunk.fileName() + "@" + chunk.offset())
+                                : Stream.empty()))
+                .hasSizeGreaterThan(12)
+                .doesNotHaveDuplicates();
     }
 
     private List<Long> listTerms() {
