@@ -10,3 +10,6 @@ The check is documented to start from a fully replicated cluster, but did not wa
 **Fix.** If a run has injected a fault before that check, it now waits for full replication first. The random time under load that follows is unchanged, so a replica that lags without a fault still counts.
 
 **Test.** `SplitScenarioTest.countTakesUnderASecondWhenTheLeaderOfANewRangePauses` pauses the leader at seven instants of a split. It needed no change of the product.
+
+**The same with slow links.** The first model of a bandwidth limit kept the arrival times of queued messages when the fault ended, so a link stayed 10 s behind. Two of 3,000 seeds then failed this check.
+The queue now drains when the limit is lifted.

@@ -3,8 +3,11 @@ package io.orthant.server.simulated;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.transport.Transport.Lane;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,10 @@ public final class SimulatedNetwork {
         final long[] transmissionEndTimeByLane = new long[Lane.values().length];
         final long[] lastArrivalTimeByLane = new long[Lane.values().length];
         long bytesPerSecond = UNLIMITED_BANDWIDTH;
+
+        /** The messages that were sent during the limit and have not arrived, in order. */
+        final Set<Delivery> queuedDeliveries = new LinkedHashSet<>();
+
         boolean isCut;
         boolean isUsed;
     }
@@ -100,9 +107,17 @@ public final class SimulatedNetwork {
         this.observer = observer;
     }
 
-    /** Limits each lane from {@code senderNodeId} to {@code receiverNodeId}. Messages that are queued keep their arrival times. */
+    /** Limits each lane from {@code senderNodeId} to {@code receiverNodeId}. Queued messages keep their arrival times, unless the limit is lifted. */
     public void setBandwidth(String senderNodeId, String receiverNodeId, long bytesPerSecond) {
-        getLink(senderNodeId, receiverNodeId).bytesPerSecond = bytesPerSecond;
+        Link link = getLink(senderNodeId, receiverNodeId);
+        link.bytesPerSecond = bytesPerSecond;
+        if (bytesPerSecond == UNLIMITED_BANDWIDTH && !link.queuedDeliveries.isEmpty()) {
+            long arrivalTime = simulation.getNanoTime() + drawLatency();
+            link.queuedDeliveries.forEach(delivery -> simulation.scheduleAt(arrivalTime, null, delivery));
+            link.queuedDeliveries.clear();
+            Arrays.fill(link.transmissionEndTimeByLane, 0);
+            Arrays.fill(link.lastArrivalTimeByLane, arrivalTime);
+        }
     }
 
     /** Limits each lane of every link. */
@@ -194,7 +209,16 @@ public final class SimulatedNetwork {
             extraDelay += drawExtraDelay();
         }
         Delivery delivery = new Delivery(sender, receiver, bytes);
-        simulation.scheduleAt(arrivalTime + extraDelay, null, delivery);
+        if (link.bytesPerSecond == UNLIMITED_BANDWIDTH) {
+            simulation.scheduleAt(arrivalTime + extraDelay, null, delivery);
+        } else {
+            link.queuedDeliveries.add(delivery);
+            simulation.scheduleAt(arrivalTime + extraDelay, null, () -> {
+                if (link.queuedDeliveries.remove(delivery)) {
+                    delivery.run();
+                }
+            });
+        }
         if (random.nextDouble() < faults.duplicationRate()) {
             simulation.scheduleAt(arrivalTime + drawExtraDelay(), null, delivery);
         }
