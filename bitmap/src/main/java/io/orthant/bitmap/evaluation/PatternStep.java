@@ -62,7 +62,7 @@ record PatternStep(Expression.TagMatcher matcher, int threshold, Function<Clause
                 if (coldCounts != null && coldCounts.hasMatch(matchIndex)) {
                     return NO_STEP;
                 }
-                if (window.toTile < window.version.getTileCount() && window.version.staysCold(key)) {
+                if (wouldLoadAgain(key)) {
                     coldCounts = window.workspace.tryProvideColdCounts(window, matcher, threshold);
                     if (coldCounts != null) {
                         return coldCounts.createAdditionStep(matchIndex, key);
@@ -76,6 +76,13 @@ record PatternStep(Expression.TagMatcher matcher, int threshold, Function<Clause
             List<TagKey> completeGroup = group;
             group = new ArrayList<>();
             return stepFactory.apply(Clause.ofTags(completeGroup));
+        }
+
+        /** A tag that is cold after the first window did not fit, whatever room the budget has. */
+        private boolean wouldLoadAgain(TagKey key) {
+            return window.toTile < window.version.getTileCount()
+                    && window.version.isCold(key)
+                    && (window.fromTile > 0 || !window.version.hasRoomForTag());
         }
 
         private List<Integer> getRemainingAddends() {

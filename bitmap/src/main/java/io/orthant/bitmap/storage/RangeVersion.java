@@ -116,9 +116,14 @@ public final class RangeVersion {
         return getContent().hasTag(key);
     }
 
-    /** Returns whether the tag is cold, and the memory budget has no room for it. */
-    public boolean staysCold(TagKey key) {
-        return getContent().directory.getHandle(key) == Blocks.COLD && !content.heap.hasRoom();
+    public boolean isCold(TagKey key) {
+        return getContent().directory.getHandle(key) == Blocks.COLD;
+    }
+
+    /** Returns whether any one tag would stay resident once it is loaded. */
+    public boolean hasRoomForTag() {
+        return getContent().heap.getBudgetBytes() - content.heap.getUsedBytes()
+                > (long) getTileCount() * Blocks.TILE_BYTES;
     }
 
     /** Returns a tag's rows, including hidden ones, for use while this version is retained. A cold tag stays cold. */
@@ -191,6 +196,11 @@ public final class RangeVersion {
     /** Returns the resident bytes of {@code tag}, for the roofline of benchmarks. */
     public long computeTagBytes(String tag) {
         return Entries.BYTES + Blocks.getByteCount(getContent().directory.getHandle(TagKey.of(tag)));
+    }
+
+    /** Returns about the memory that this version's tags would take if it shared them with no other. */
+    public long estimateTagBytes() {
+        return getContent().directory.estimateBytes();
     }
 
     /** Returns a hash of all tags, also the internal ones, that does not depend on row numbers. Reads all. */

@@ -66,6 +66,18 @@ final class TagDirectory {
         return entry == 0 ? Blocks.ABSENT : Entries.getHandle(entry);
     }
 
+    /** Returns the bytes of the page table, the pages and their blocks. */
+    long estimateBytes() {
+        long byteCount = (long) pages.length * (Long.BYTES + 1);
+        for (long page : pages) {
+            for (int index = 0; index < PAGE_ENTRIES && page != 0; index++) {
+                long block = Blocks.getBlock(Entries.getHandle(locateEntry(page, index)));
+                byteCount += Entries.BYTES + (block == 0 ? 0 : heap.getCapacity(block));
+            }
+        }
+        return byteCount;
+    }
+
     /** Returns the key indexes of the bitsets, in one sequential scan. */
     BitSet findBitsets() {
         BitSet indexes = new BitSet();

@@ -73,6 +73,15 @@ class ColdTagLoadTest implements InputFile {
         checkTagsAreLoadedOnce("ANY(t*)");
     }
 
+    /** Eviction leaves a part of the budget free, which may be less than a tag. */
+    @Test
+    void patternLoadsEachTagOnceIfTheBudgetIsAlmostUsed() throws IOException {
+        saveAndEvictTags();
+        heap.setBudgetBytes(heap.getUsedBytes() + 1_000);
+
+        checkCountLoadsTagsOnce("ANY(t*)");
+    }
+
     @Test
     void thresholdOfAPatternLoadsEachTagOnce() throws IOException {
         checkTagsAreLoadedOnce("AT_LEAST(2, t*, ALL)");
@@ -99,8 +108,8 @@ class ColdTagLoadTest implements InputFile {
         IntStream.range(0, 140).forEach(addTag);
         saveAndEvictTags();
         IntStream.range(140, 145).forEach(addTag);
-        assertThat(store.getVersion().staysCold(TagKey.of("p0:0"))).isTrue();
-        assertThat(store.getVersion().staysCold(TagKey.of("p0:140"))).isFalse();
+        assertThat(store.getVersion().isCold(TagKey.of("p0:0"))).isTrue();
+        assertThat(store.getVersion().isCold(TagKey.of("p0:140"))).isFalse();
         long expectedCount = tagCountsByUser.values().stream()
                 .filter(count -> count >= threshold)
                 .count();
@@ -131,6 +140,10 @@ class ColdTagLoadTest implements InputFile {
 
     private void checkTagsAreLoadedOnce(String expression) throws IOException {
         saveAndEvictTags();
+        checkCountLoadsTagsOnce(expression);
+    }
+
+    private void checkCountLoadsTagsOnce(String expression) {
         assertThat(Stores.count(store.getVersion(), expression)).isEqualTo(2L * TILE_COUNT * USERS_PER_TILE);
         assertThat((double) readByteCount / fileContent.length)
                 .as("loads per tag")
