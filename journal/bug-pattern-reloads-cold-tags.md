@@ -8,6 +8,7 @@
 
 **Fix.** `ColdMatchCounts` adds each such tag once to a saturating count per row of the whole range: one bitset for a union, and one per binary digit for a threshold.
 Each window reads those bitsets in place of the tags. They are reserved like other scratch memory.
+Named tags in a threshold, a nested expression or an export had the same mistake. A pass now keeps up to 64 MiB of them open.
 
 **Rejected.** Keeping the loaded tags for the whole pass takes memory for each of them. Loading only a window's part still reads all edits of the tag each time.
 
@@ -20,6 +21,7 @@ Now the room must fit a bitset of the range, and a tag that is still cold after 
 | One count, s | 3.6 to 4.2 | 0.12 to 0.21 |
 | Answers of 60 concurrent counts within 5 s, in three rounds | 0, 0, 2 | 28, 60, 60 |
 
-**Cost.** With less room than one bitset, a pattern makes no tag resident. Beyond 64 MiB of counts in one expression, and for a union of over 40 named tags or a threshold of named tags, cold tags are still loaded for each window.
+**Cost.** With less room than one bitset, a pattern makes no tag resident. Beyond 64 MiB of counts, or of named tags, in one expression, cold tags are still loaded for each window.
+The original script, on nodes without a warm-up, got 4, 60 and 60 answers.
 
-**Tests.** `ColdTagLoadTest.patternLoadsEachTagOnce` failed before the fix. `thresholdsOfColdPatternsMatchAModel` fails without the saturation.
+**Tests.** `ColdTagLoadTest.patternLoadsEachTagOnce` and `stepsOnNamedTagsLoadEachOnce` failed before the fix. `thresholdsOfColdPatternsMatchAModel` fails without the saturation.

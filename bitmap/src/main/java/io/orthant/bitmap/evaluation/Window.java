@@ -51,9 +51,9 @@ final class Window {
         this.workspace = workspace;
         this.version = version;
         this.registerCount = registerCount;
-        workspace.releaseColdCounts();
         rangeTileCount = version.getTileCount();
         maxTileCount = Math.clamp(Math.min(MAX_REGISTER_TILES / registerCount, rangeTileCount), 1, MAX_TILES);
+        workspace.beginPass(rangeTileCount > maxTileCount);
         registerStride = (long) maxTileCount * Bitsets.BYTES + Scratch.PADDING_BYTES;
         maskParts = interval.contains(version.getInterval())
                 ? null

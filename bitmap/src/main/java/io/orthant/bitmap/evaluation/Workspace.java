@@ -35,6 +35,9 @@ final class Workspace implements MemoryAccount {
     /** Enough for a shared pass of typical queries, if the heap allows. */
     private static final long MAX_POOLED_OPERANDS = Math.min(8192, ThreadCaches.MAX_BYTES / POOLED_OPERAND_BYTES);
 
+    /** The limit for {@link #keptOperands}. A further cold tag is loaded again for each window. */
+    private static final long MAX_KEPT_OPERAND_BYTES = 64 << 20;
+
     /** One for a paused evaluation, and one for the counts between its slices. */
     private static final int MAX_POOLED_WORKSPACES = 2;
 
@@ -69,6 +72,11 @@ final class Workspace implements MemoryAccount {
     /** Those of the current pass. They outlive its steps, so they are on no stack. */
     private final Map<PatternKey, ColdMatchCounts> coldCountsByPattern = new HashMap<>();
 
+    /** The cold tags that stay open for the later windows of the current pass. They are on no stack either. */
+    private final Map<TagKey, Operand> keptOperands = new HashMap<>();
+
+    private long keptOperandBytes;
+    private boolean keepsColdTags;
     private long coldCountBytes;
     private MemoryAccount account = MemoryAccount.UNLIMITED;
     private long reservedBytes;
@@ -89,7 +97,7 @@ final class Workspace implements MemoryAccount {
     /** Closes all tags, and gives this workspace to the calling thread. */
     void release() {
         closeOperands(0);
-        releaseColdCounts();
+        beginPass(false);
         if (operands.size() > MAX_POOLED_OPERANDS) {
             operands.clear();
         }
@@ -133,8 +141,21 @@ final class Workspace implements MemoryAccount {
     Operand openTag(RangeVersion version, TagKey key) {
         Operand operand = acquireOperand();
         Operand owner = coldOperands.isEmpty() ? null : coldOperands.get(key);
+        if (owner == null && !keptOperands.isEmpty()) {
+            owner = keptOperands.get(key);
+        }
+        long earlierBytes = reservedBytes;
         cost += owner == null ? operand.openTag(version, key, this) : operand.shareTag(owner);
         if (operand.findOwnedKey() != null) {
+            long byteCount = reservedBytes - earlierBytes + OPERAND_BYTES;
+            if (keepsColdTags && keptOperandBytes + byteCount <= MAX_KEPT_OPERAND_BYTES) {
+                // The operand leaves the stack with its reservation, and another one shares its tag.
+                operands.set(--operandCount, new Operand());
+                reservedBytes -= byteCount;
+                keptOperandBytes += byteCount;
+                keptOperands.put(key, operand);
+                return openTag(version, key);
+            }
             coldOperands.put(key, operand);
         }
         operand.requestStart(prefetcher);
@@ -160,9 +181,15 @@ final class Workspace implements MemoryAccount {
         return counts;
     }
 
-    void releaseColdCounts() {
-        if (coldCountBytes > 0) {
+    /** Releases what the previous pass has kept for its windows. */
+    void beginPass(boolean hasSeveralWindows) {
+        keepsColdTags = hasSeveralWindows;
+        if (coldCountBytes + keptOperandBytes > 0) {
             prefetcher.reset();
+            keptOperands.values().forEach(Operand::close);
+            keptOperands.clear();
+            account.releaseBytes(keptOperandBytes);
+            keptOperandBytes = 0;
             coldCountsByPattern.values().forEach(ColdMatchCounts::release);
             coldCountsByPattern.clear();
             coldCountBytes = 0;

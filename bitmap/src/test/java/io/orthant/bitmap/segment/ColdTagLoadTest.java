@@ -73,6 +73,12 @@ class ColdTagLoadTest implements InputFile {
         checkTagsAreLoadedOnce("ANY(t*)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t0 XOR t1", "AT_LEAST(2, t0, t1, ALL)", "(t0 AND NOT t1) OR (t1 AND NOT t0)"})
+    void stepsOnNamedTagsLoadEachOnce(String expression) throws IOException {
+        checkTagsAreLoadedOnce(expression);
+    }
+
     /** Eviction leaves a part of the budget free, which may be less than a tag. */
     @Test
     void patternLoadsEachTagOnceIfTheBudgetIsAlmostUsed() throws IOException {
