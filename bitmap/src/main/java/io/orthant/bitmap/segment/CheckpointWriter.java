@@ -18,14 +18,13 @@ public final class CheckpointWriter {
     private final Checkpoint checkpoint;
     private final RowDictionary dictionary;
     private final PurgeState purgeState;
-    private final SegmentWriter writer;
+    private final WritableByteChannel channel;
 
-    public CheckpointWriter(Checkpoint checkpoint, PurgeState purgeState, WritableByteChannel channel)
-            throws IOException {
+    public CheckpointWriter(Checkpoint checkpoint, PurgeState purgeState, WritableByteChannel channel) {
         this.checkpoint = checkpoint;
         this.purgeState = purgeState;
         dictionary = checkpoint.getVersion().getDictionary();
-        writer = new SegmentWriter(channel);
+        this.channel = channel;
     }
 
     /**
@@ -35,19 +34,26 @@ public final class CheckpointWriter {
      * @param retainedCount 0 for a base file, which a renumbering checkpoint requires
      */
     public void writeFile(List<SegmentFile> files, int retainedCount) throws IOException {
+        writeFile(files, retainedCount, files.stream().anyMatch(SegmentFile::hasRuns));
+    }
+
+    /** @param hasRuns selects {@link SegmentFile#VERSION_WITH_RUNS} */
+    void writeFile(List<SegmentFile> files, int retainedCount, boolean hasRuns) throws IOException {
+        SegmentWriter writer = new SegmentWriter(channel, hasRuns);
         if (retainedCount > 0) {
-            writeChanges(files.subList(retainedCount, files.size()));
+            writeChanges(writer, files.subList(retainedCount, files.size()));
             writer.finishFile(dictionary, files.get(retainedCount - 1).getDictionaryPosition(), purgeState);
         } else if (checkpoint.isRenumbering()) {
             try (Renumbering renumbering = dictionary.renumber(checkpoint.readUsedRows())) {
-                writeBase(renumbering.getDictionary(), renumbering::mapRows);
+                writeBase(writer, renumbering.getDictionary(), renumbering::mapRows);
             }
         } else {
-            writeBase(dictionary, UnaryOperator.identity());
+            writeBase(writer, dictionary, UnaryOperator.identity());
         }
     }
 
-    private void writeBase(RowDictionary newDictionary, UnaryOperator<RowSet> mapRows) throws IOException {
+    private void writeBase(SegmentWriter writer, RowDictionary newDictionary, UnaryOperator<RowSet> mapRows)
+            throws IOException {
         for (TagKey key : checkpoint.listKeys()) {
             writer.writeRecord(
                     key, TagRecord.ofRows(mapRows.apply(checkpoint.readRows(key)), checkpoint.getAddSeconds(key)));
@@ -55,21 +61,21 @@ public final class CheckpointWriter {
         writer.finishFile(newDictionary, 0, purgeState);
     }
 
-    private void writeChanges(List<SegmentFile> mergedFiles) throws IOException {
+    private void writeChanges(SegmentWriter writer, List<SegmentFile> mergedFiles) throws IOException {
         Queue<TagKey> changedKeys = new ArrayDeque<>(checkpoint.listChangedKeys());
         RecordMerger.mergeRecords(mergedFiles, (key, saved) -> {
             while (!changedKeys.isEmpty() && changedKeys.element().compareTo(key) < 0) {
-                writeChange(changedKeys.remove());
+                writeChange(writer, changedKeys.remove());
             }
             boolean isChanged = key.equals(changedKeys.peek());
             writer.writeRecord(key, isChanged ? saved.mergeWith(readChange(changedKeys.remove())) : saved);
         });
         for (TagKey key : changedKeys) {
-            writeChange(key);
+            writeChange(writer, key);
         }
     }
 
-    private void writeChange(TagKey key) throws IOException {
+    private void writeChange(SegmentWriter writer, TagKey key) throws IOException {
         writer.writeRecord(key, readChange(key));
     }
 

@@ -13,17 +13,21 @@ import java.util.function.Supplier;
 
 /** Decodes consecutive records of one file. After {@link #readName}, the caller either reads or skips the record. */
 final class RecordReader {
-    /** The parts that end within this many bytes of a record stay on the heap. */
+    /** The parts of a record stay on the heap up to this decoded size. */
     private static final int MAX_CACHED_BYTES = 1 << 20;
 
+    private static final byte[] NO_RUNS = {};
+
     private final VerifiedInput input;
+    private final boolean hasRuns;
     private byte[] name;
     private int nameLength;
     private int addSeconds;
 
     /** @param firstName supplies the prefix that the first record shares with its predecessor */
-    RecordReader(VerifiedInput input, byte[] firstName) {
+    RecordReader(VerifiedInput input, byte[] firstName, boolean hasRuns) {
         this.input = input;
+        this.hasRuns = hasRuns;
         name = firstName.clone();
     }
 
@@ -57,7 +61,7 @@ final class RecordReader {
 
     void skipRecord() throws CorruptSegmentException {
         if (readHeader() == TagRecord.Kind.REPLACED) {
-            for (int count = input.readLength(); count > 0; count--) {
+            for (int count = input.readLength() * (hasRuns ? 2 : 1); count > 0; count--) {
                 input.skipByteString();
             }
         }
@@ -77,23 +81,32 @@ final class RecordReader {
         List<IdSet> cachedParts = new ArrayList<>(partCount);
         long[] offsets = new long[partCount + 1];
         offsets[0] = input.getOffset();
+        long decodedBytes = 0;
         for (int index = 0; index < partCount; index++) {
-            byte[] part = input.readByteString();
+            RunEncodedPart part = readPart(input);
             offsets[index + 1] = input.getOffset();
-            if (offsets[index + 1] - offsets[0] <= MAX_CACHED_BYTES) {
-                cachedParts.add(IdSet.fromBytes(part));
+            if (decodedBytes <= MAX_CACHED_BYTES) {
+                IdSet rows = part.decodeRows();
+                decodedBytes += rows.getByteCount();
+                if (decodedBytes <= MAX_CACHED_BYTES) {
+                    cachedParts.add(rows);
+                }
             }
         }
         return new RowSet(partCount, index -> {
             try {
                 return index < cachedParts.size()
                         ? cachedParts.get(index)
-                        : IdSet.fromBytes(input.openSlice(offsets[index], offsets[index + 1])
-                                .readByteString());
+                        : readPart(input.openSlice(offsets[index], offsets[index + 1]))
+                                .decodeRows();
             } catch (CorruptSegmentException e) {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    private RunEncodedPart readPart(VerifiedInput source) throws CorruptSegmentException {
+        return new RunEncodedPart(source.readByteString(), hasRuns ? source.readByteString() : NO_RUNS);
     }
 
     /** Verifies all edits. The result reads all but the first slice again, and throws {@link UncheckedIOException} on damage. */

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** An immutable file with all tags of a range, or with their changes since the previous file. Thread-safe. */
 public final class SegmentFile {
     static final int VERSION = 2;
+
+    /**
+     * Adds runs. Only a conversion from version 1 and the later checkpoints of its files write it, since a peer that is not
+     * upgraded yet could not read such a snapshot.
+     */
+    static final int VERSION_WITH_RUNS = 3;
+
     static final int HEADER_BYTES = Long.BYTES;
 
     /** "ORSG" in little-endian order. */
@@ -23,6 +30,8 @@ public final class SegmentFile {
     private final long summaryOffset;
     private final long dictionaryPosition;
     private final PurgeState purgeState;
+    private final boolean hasRuns;
+    private final long expandedByteCount;
 
     /** The names of some records, ascending. */
     private final byte[][] indexNames;
@@ -34,10 +43,11 @@ public final class SegmentFile {
         this.input = input;
         file = VerifiedFile.open(name, input);
         long header = file.readBytes(0, HEADER_BYTES).getLong();
-        if (header != encodeHeader(VERSION)) {
+        hasRuns = header == encodeHeader(VERSION_WITH_RUNS);
+        if (!hasRuns && header != encodeHeader(VERSION)) {
             // Not reported as corruption, whose remedy is to discard the replica.
             throw new IOException("segment file " + name + " has format version " + (header >>> Integer.SIZE)
-                    + "; this release reads versions 1 to " + VERSION);
+                    + "; this release reads versions 1 to " + VERSION_WITH_RUNS);
         }
         long summaryEnd = file.getContentBytes() - Long.BYTES;
         summaryOffset = file.readBytes(summaryEnd, Long.BYTES).getLong();
@@ -45,6 +55,7 @@ public final class SegmentFile {
         dictionaryOffset = summary.readVarint();
         dictionaryPosition = summary.readVarint();
         purgeState = new PurgeState(summary.readVarint(), summary.readUnsignedByte() != 0);
+        expandedByteCount = file.getFileBytes() + (hasRuns ? summary.readVarint() : 0);
         indexNames = new byte[summary.readLength()][];
         indexOffsets = new long[indexNames.length + 1];
         for (int index = 0; index < indexNames.length; index++) {
@@ -74,6 +85,11 @@ public final class SegmentFile {
 
     public long getByteCount() {
         return file.getFileBytes();
+    }
+
+    /** Returns about the size that the file would have without runs. The time to load or rewrite it depends on that. */
+    public long getExpandedByteCount() {
+        return expandedByteCount;
     }
 
     /** Returns a checksum of the whole content, without reading it. */
@@ -114,6 +130,10 @@ public final class SegmentFile {
         return getName();
     }
 
+    boolean hasRuns() {
+        return hasRuns;
+    }
+
     long getDictionaryPosition() {
         return dictionaryPosition;
     }
@@ -123,7 +143,7 @@ public final class SegmentFile {
     }
 
     RecordReader openRecords() {
-        return new RecordReader(new VerifiedInput(file, HEADER_BYTES, dictionaryOffset), new byte[0]);
+        return new RecordReader(new VerifiedInput(file, HEADER_BYTES, dictionaryOffset), new byte[0], hasRuns);
     }
 
     @Nullable
@@ -134,7 +154,7 @@ public final class SegmentFile {
             return null;
         }
         RecordReader reader = new RecordReader(
-                new VerifiedInput(file, indexOffsets[index], indexOffsets[index + 1]), indexNames[index]);
+                new VerifiedInput(file, indexOffsets[index], indexOffsets[index + 1]), indexNames[index], hasRuns);
         while (reader.readName()) {
             int order = reader.compareName(key);
             if (order >= 0) {

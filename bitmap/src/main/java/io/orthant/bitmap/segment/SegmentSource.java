@@ -32,8 +32,9 @@ public final class SegmentSource implements TagSource {
         return store.getSource() instanceof SegmentSource source ? source.files : List.of();
     }
 
+    /** See {@link SegmentFile#getExpandedByteCount}. */
     public static long countBytes(List<SegmentFile> files) {
-        return files.stream().mapToLong(SegmentFile::getByteCount).sum();
+        return files.stream().mapToLong(SegmentFile::getExpandedByteCount).sum();
     }
 
     /** Reads and verifies all files. Tags become resident while {@code heap} has room. The store retains the files. */

@@ -22,11 +22,14 @@ final class SegmentWriter {
 
     private final ChecksummedOutput output;
     private final List<IndexEntry> index = new ArrayList<>();
+    private final boolean hasRuns;
     private byte[] previousName = {};
+    private long savedByteCount;
 
-    SegmentWriter(WritableByteChannel channel) throws IOException {
+    SegmentWriter(WritableByteChannel channel, boolean hasRuns) throws IOException {
+        this.hasRuns = hasRuns;
         output = new ChecksummedOutput(channel);
-        output.writeLong(SegmentFile.encodeHeader(SegmentFile.VERSION));
+        output.writeLong(SegmentFile.encodeHeader(hasRuns ? SegmentFile.VERSION_WITH_RUNS : SegmentFile.VERSION));
     }
 
     /** Returns the distance between the rows modulo 2^31, above a bit that marks a remove. Ascending rows are shortest. */
@@ -53,7 +56,7 @@ final class SegmentWriter {
         if (tagRecord.kind() == TagRecord.Kind.REPLACED) {
             output.writeVarint(tagRecord.content().rows().getPartCount());
             for (IdSet part : tagRecord.content().rows()) {
-                output.writeByteString(part.toBytes());
+                writePart(part);
             }
         }
         writeEdits(tagRecord.content().edits());
@@ -68,6 +71,9 @@ final class SegmentWriter {
         output.writeVarint(dictionary.getPosition());
         output.writeVarint(purgeState.cleanMillis());
         output.write(purgeState.hasDroppedTags() ? 1 : 0);
+        if (hasRuns) {
+            output.writeVarint(savedByteCount);
+        }
         output.writeVarint(index.size());
         for (IndexEntry entry : index) {
             output.writeByteString(entry.key().getName());
@@ -75,6 +81,17 @@ final class SegmentWriter {
         }
         output.writeLong(summaryOffset);
         output.finishFile();
+    }
+
+    private void writePart(IdSet rows) throws IOException {
+        if (!hasRuns) {
+            output.writeByteString(rows.toBytes());
+            return;
+        }
+        RunEncodedPart part = RunEncodedPart.encodeRows(rows);
+        output.writeByteString(part.blocks());
+        output.writeByteString(part.runs());
+        savedByteCount += Math.max(0, rows.getByteCount() - part.blocks().length - part.runs().length);
     }
 
     /** Writes only the last edit of each row, so that merged delta files do not accumulate repeated edits. */

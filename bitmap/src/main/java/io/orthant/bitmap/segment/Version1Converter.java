@@ -60,7 +60,8 @@ public final class Version1Converter implements AutoCloseable {
             Checkpoint checkpoint =
                     store.beginCheckpoint(store.getVersion().getDictionary().needsRenumbering());
             try {
-                new CheckpointWriter(checkpoint, new PurgeState(nowMillis, false), channel).writeFile(List.of(), 0);
+                new CheckpointWriter(checkpoint, new PurgeState(nowMillis, false), channel)
+                        .writeFile(List.of(), 0, true);
             } finally {
                 store.abortCheckpoint(checkpoint);
             }

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -210,11 +209,11 @@ final class Version1File {
                     .get(words);
             return words;
         }
-        BitSet bits = new BitSet(IdSet.CHUNK_SIZE);
-        bits.set(0, IdSet.CHUNK_SIZE, encoding != RUNS);
-        while (payload.hasRemaining()) {
-            bits.set(payload.getChar(), payload.getChar() + 1);
+        if (encoding == RUNS) {
+            return RunEncodedPart.decodeRuns(payload, payload.remaining() / RunEncodedPart.RUN_BYTES);
         }
-        return Arrays.copyOf(bits.toLongArray(), IdSet.WORD_COUNT);
+        long[] words = new long[IdSet.WORD_COUNT];
+        Arrays.fill(words, -1L);
+        return words;
     }
 }

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the runs of consecutive rows in a set. */
-final class RunFinder {
+public final class RunFinder {
     private int[] bounds = new int[16];
     private int boundCount;
 
@@ -23,19 +23,32 @@ final class RunFinder {
         return Arrays.copyOf(finder.bounds, finder.boundCount);
     }
 
+    /** Like {@link #findRuns}, for the current tile of {@code tile}. */
+    public static int @Nullable [] findTileRuns(IdSet.Cursor tile, int maxRunCount) {
+        RunFinder finder = new RunFinder();
+        return finder.tryAddTile(tile, maxRunCount) ? Arrays.copyOf(finder.bounds, finder.boundCount) : null;
+    }
+
     private boolean tryAddRows(IdSet rows, int maxRunCount) {
         for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
-            int base = (int) tile.getBaseId();
-            int count = tile.isArray() ? tile.getCardinality() : IdSet.WORD_COUNT;
-            for (int index = 0; index < count; index++) {
-                if (tile.isArray()) {
-                    addRun(base + tile.getValue(index), 1);
-                } else {
-                    addWord(base + index * Long.SIZE, tile.getWord(index));
-                }
-                if (boundCount > 2 * maxRunCount) {
-                    return false;
-                }
+            if (!tryAddTile(tile, maxRunCount)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean tryAddTile(IdSet.Cursor tile, int maxRunCount) {
+        int base = (int) tile.getBaseId();
+        int count = tile.isArray() ? tile.getCardinality() : IdSet.WORD_COUNT;
+        for (int index = 0; index < count; index++) {
+            if (tile.isArray()) {
+                addRun(base + tile.getValue(index), 1);
+            } else {
+                addWord(base + index * Long.SIZE, tile.getWord(index));
+            }
+            if (boundCount > 2 * maxRunCount) {
+                return false;
             }
         }
         return true;

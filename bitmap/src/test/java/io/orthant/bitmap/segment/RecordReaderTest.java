@@ -84,7 +84,7 @@ class RecordReaderTest {
 
     private static StoredTag readRecord(ByteArrayFile input) throws IOException {
         VerifiedFile file = VerifiedFile.open("delta", input);
-        return new RecordReader(new VerifiedInput(file, 0, file.getContentBytes()), new byte[0])
+        return new RecordReader(new VerifiedInput(file, 0, file.getContentBytes()), new byte[0], false)
                 .readRecord()
                 .content();
     }

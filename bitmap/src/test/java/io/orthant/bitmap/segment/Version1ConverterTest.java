@@ -8,9 +8,11 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.Stores;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,50 @@ class Version1ConverterTest {
 
             assertThat(file.getKeys())
                     .anySatisfy(key -> assertThat(file.listSliceStarts(key)).hasSizeGreaterThanOrEqualTo(33));
+        }
+    }
+
+    /** A compaction that expanded the runs would need the disk space that the conversion has saved. */
+    @Test
+    void laterCheckpointsKeepRunsSmall() throws IOException {
+        try (Version1Converter converter = new Version1Converter(IdInterval.ALL)) {
+            converter.addFile("base", readFile("base"));
+            try (RangeStore store = loadConversion(converter, IdInterval.ALL)) {
+                long firstId = 1L << 50;
+                long[] userIds = LongStream.range(0, 70L * IdSet.CHUNK_SIZE)
+                        .filter(offset -> offset % 30_000 < 20_000)
+                        .map(offset -> firstId + offset)
+                        .toArray();
+                long oldBytes = SegmentSource.listFiles(store).getFirst().getByteCount();
+                Stores.apply(store, UpdateBatch.Kind.ADD, "intervals", userIds);
+
+                SegmentSource source = Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+
+                SegmentFile file = SegmentSource.listFiles(store).getFirst();
+                assertThat(file.getByteCount()).isLessThan(oldBytes + 8_192);
+                assertThat(file.getExpandedByteCount()).isGreaterThan(oldBytes + 2 * 69 * 8_192);
+                try (RangeStore reopened = source.loadStore(heap, IdInterval.ALL)) {
+                    assertThat(describeMembers(reopened.getVersion(), "", new Expression.Tag("intervals")))
+                            .endsWith(" " + userIds.length + " " + Arrays.hashCode(userIds));
+                }
+            }
+        }
+    }
+
+    /** A peer that is not upgraded yet may get such a file as a snapshot. */
+    @Test
+    void rangeWithoutAConversionKeepsVersion2() throws IOException {
+        try (RangeStore store = RangeStore.create(heap, IdInterval.ALL)) {
+            Stores.apply(
+                    store,
+                    UpdateBatch.Kind.ADD,
+                    "run",
+                    LongStream.range(0, 10_000).toArray());
+            for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
+                Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+                assertThat(SegmentSource.listFiles(store).getFirst().readBytes(0, SegmentFile.HEADER_BYTES))
+                        .containsExactly('O', 'R', 'S', 'G', 2, 0, 0, 0);
+            }
         }
     }
 

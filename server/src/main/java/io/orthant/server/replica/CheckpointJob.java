@@ -77,7 +77,9 @@ final class CheckpointJob {
             retainedCount = oldFiles.size();
         } else {
             retainedCount = CompactionPolicy.countRetainedFiles(
-                    oldFiles.stream().mapToLong(SegmentFile::getByteCount).toArray(),
+                    oldFiles.stream()
+                            .mapToLong(SegmentFile::getExpandedByteCount)
+                            .toArray(),
                     replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()),
                     defersCompaction);
         }

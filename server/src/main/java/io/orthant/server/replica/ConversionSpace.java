@@ -33,7 +33,7 @@ final class ConversionSpace {
     }
 
     /** Reserves space for the new log's first batch, which repeats the live records of the old log. Idempotent. */
-    synchronized void reserveLogSpace() throws IOException {
+    private synchronized void reserveLogSpace() throws IOException {
         if (hasReservation) {
             return;
         }

@@ -127,10 +127,8 @@ final class ReplicaLoader {
             }
         }
         List<SegmentFile> files = new ArrayList<>();
-        if (hasVersion1Log && image.files().isEmpty()) {
-            conversionSpace.reserveLogSpace();
-            requireRowCapacity(replica, new DenseChunks());
-        } else if (isVersion1(image)) {
+        // A range that is only in the log gets an empty file, whose version lets its checkpoints store runs.
+        if ((hasVersion1Log && image.files().isEmpty()) || isVersion1(image)) {
             if (!tryConvertFiles(replica, convertedName)) {
                 return;
             }

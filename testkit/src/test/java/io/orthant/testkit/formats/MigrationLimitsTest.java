@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,9 +32,9 @@ class MigrationLimitsTest {
     private SimulatedMachine machine;
     private SimulatedDisk disk;
 
-    /** Each of 60 tags has one run of 10,000 users in each of 16 chunks. Their file has 10 kB. */
+    /** Each of 60 tags has one run of 10,000 users in each of 16 chunks. Their file has 10 kB. The last value is exhausted inside the new file. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 1 << 20, 12 << 20})
+    @ValueSource(longs = {0, 1 << 20, 8_925_392 + (2 << 20) + 5_000})
     void refusalStatesTheFreeSpaceThatTheConversionNeeds(long freeBytes) throws IOException {
         extractArchive("interval-tags");
         disk.setFreeBytes(freeBytes);
@@ -47,6 +48,19 @@ class MigrationLimitsTest {
 
         assertThat(machine.findProcess()).as("the node's process").isNotNull();
         assertThat(countUsers(replicas, "cohort-7")).isEqualTo(160_000);
+    }
+
+    @Test
+    void tagsOfRunsKeepTheirSize() throws IOException {
+        extractArchive("interval-tags");
+        long oldBytes = countSegmentBytes();
+
+        LocalReplicas replicas = startNode(machine);
+        simulation.waitUntil(replicas::isStarted, START_TIME);
+        simulation.runFor(START_TIME);
+
+        assertThat(countUsers(replicas, "cohort-7")).isEqualTo(160_000);
+        assertThat(countSegmentBytes()).isLessThan(2 * oldBytes);
     }
 
     /** The users fill 34,000 chunks. In the second archive, the first chunk is split off. */
@@ -67,6 +81,13 @@ class MigrationLimitsTest {
         assertThat(refusal).hasMessageContaining("cannot open the data directory");
         assertThat(readFiles()).isEqualTo(oldFiles);
         return refusal.getMessage();
+    }
+
+    private long countSegmentBytes() {
+        return disk.listFiles().stream()
+                .filter(name -> name.startsWith("segment-"))
+                .mapToLong(name -> disk.getContent(name).length)
+                .sum();
     }
 
     private List<String> listLogFiles() {
