@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Leader implements Role {
     /** Small enough that a catch-up does not delay other groups' messages on the shared connection. */
     private static final long MAX_APPEND_BYTES = 1 << 20;
-    /** Covers the bandwidth-delay product of a follower's fsync at several hundred MB/s. */
-    private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
     /** Above this size, waiting for the leader's fsync costs more than the commit round that it saves. */
     private static final long MAX_WITHHELD_BYTES = 256 << 10;
 
@@ -224,7 +222,10 @@ public final class Leader implements Role {
         }
         progress.isServingReads = response.isServingReads();
         progress.echoedRound = Math.max(progress.echoedRound, response.round());
-        progress.hasAcceptedEntries |= response.matchIndex() > progress.matchIndex;
+        if (response.matchIndex() > progress.matchIndex) {
+            progress.hasAcceptedEntries = true;
+            progress.doubleWindow();
+        }
         progress.matchIndex = Math.max(progress.matchIndex, response.matchIndex());
         progress.promisedIndex = Math.max(progress.promisedIndex, response.promisedIndex());
         if (progress.isProbing && response.matchIndex() >= progress.nextIndex - 1) {
@@ -242,6 +243,9 @@ public final class Leader implements Role {
                         ? response.rejectedIndex() != progress.nextIndex - 1
                         : response.rejectedIndex() <= progress.matchIndex)) {
             return;
+        }
+        if (!progress.isProbing) {
+            progress.halveWindow();
         }
         long baseIndex = getBaseIndex(progress);
         if (response.rejectedIndex() <= baseIndex) {
@@ -290,9 +294,12 @@ public final class Leader implements Role {
         }
         boolean isStreaming = !progress.isProbing && progress.silentTicks < LIVE_TICKS;
         long sendableIndex = getSendableIndex(replicaId, progress);
-        while (isStreaming && progress.nextIndex <= sendableIndex && getInFlightBytes(progress) < MAX_IN_FLIGHT_BYTES) {
+        while (isStreaming
+                && progress.nextIndex <= sendableIndex
+                && getInFlightBytes(progress) < progress.windowBytes) {
             List<Entry> entries = progress.nextIndex > log.getBaseIndex()
-                    ? log.getEntries(progress.nextIndex, sendableIndex, MAX_APPEND_BYTES)
+                    ? log.getEntries(
+                            progress.nextIndex, sendableIndex, Math.min(MAX_APPEND_BYTES, progress.windowBytes))
                     : Objects.requireNonNull(progress.spilledEntries).pollEntries(progress.nextIndex);
             if (entries.isEmpty()) {
                 break;

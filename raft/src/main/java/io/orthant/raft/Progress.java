@@ -7,6 +7,14 @@ final class Progress {
     /** The value of {@code silentTicks} before the first response. */
     static final int NEVER_RESPONDED = 1 << 20;
 
+    /** Covers the bandwidth-delay product of a follower's fsync at several hundred MB/s. */
+    private static final long MAX_WINDOW_BYTES = 4 << 20;
+
+    private static final long MIN_WINDOW_BYTES = 4 << 10;
+
+    /** The limit of unacknowledged bytes. A member without memory drops them, and gets them again after each heartbeat. */
+    long windowBytes = MAX_WINDOW_BYTES;
+
     long matchIndex;
     long nextIndex;
     long promisedIndex;
@@ -65,6 +73,14 @@ final class Progress {
         isHeartbeatDue |= !(hasSentEntries && hasAcceptedEntries);
         hasSentEntries = false;
         hasAcceptedEntries = false;
+    }
+
+    void halveWindow() {
+        windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
+    }
+
+    void doubleWindow() {
+        windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes * 2);
     }
 
     void restartProbe(long index) {
