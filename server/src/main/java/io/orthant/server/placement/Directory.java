@@ -186,10 +186,19 @@ final class Directory {
         return createDelta(new DirectoryRequest(Cursor.NONE, 0));
     }
 
-    /** Returns the routes of the system range and {@code interval}, and the metadata if it is newer than the version. */
+    /**
+     * Returns the routes of the system range and {@code interval}, and the metadata if it is newer than the version. It includes
+     * the routes' members, whose addresses the recipient may lack while the controller limits its replies.
+     */
     DirectoryDelta createPartialDelta(IdInterval interval, long metadataVersion) {
-        return new DirectoryDelta(
-                Cursor.NONE, List.of(), routes.getRecords(interval), findMetadataAfter(metadataVersion));
+        List<RouteRecord> routeRecords = routes.getRecords(interval);
+        List<MemberRecord> routeMembers = routeRecords.stream()
+                .flatMap(record -> record.route().descriptor().configuration().members().stream())
+                .map(member -> findMember(member.nodeId()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return new DirectoryDelta(Cursor.NONE, routeMembers, routeRecords, findMetadataAfter(metadataVersion));
     }
 
     void mergeDelta(DirectoryDelta delta) {
