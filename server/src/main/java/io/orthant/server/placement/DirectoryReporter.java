@@ -53,4 +53,11 @@ final class DirectoryReporter implements RecoveryDirectory {
         Route route = directory.getRoutes().findRouteOfRange(rangeId);
         return route == null ? null : route.descriptor();
     }
+
+    @Override
+    public List<RangeDescriptor> listDescriptors() {
+        return directory.createFullDelta().routes().stream()
+                .map(record -> record.route().descriptor())
+                .toList();
+    }
 }

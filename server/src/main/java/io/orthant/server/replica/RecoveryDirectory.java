@@ -24,6 +24,11 @@ public interface RecoveryDirectory {
         public @Nullable RangeDescriptor findDescriptor(long rangeId) {
             return null;
         }
+
+        @Override
+        public List<RangeDescriptor> listDescriptors() {
+            return List.of();
+        }
     };
 
     DirectoryState captureState(RecoveryRequest request);
@@ -33,4 +38,7 @@ public interface RecoveryDirectory {
     /** Returns the newest descriptor that this node has seen of the range. */
     @Nullable
     RangeDescriptor findDescriptor(long rangeId);
+
+    /** Returns those of all known ranges, including the system range. */
+    List<RangeDescriptor> listDescriptors();
 }

@@ -20,6 +20,7 @@ import io.orthant.server.replica.RecoveryMessages.RecoveryRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.CommittedHistory;
+import io.orthant.server.replica.ReplicaMessages.ConversionReport;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
@@ -166,7 +167,16 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
         transport.register(RebootWaitReport.class, rebootWaitNotices::recordReport);
         transport.addDisconnectListener(this::handleDisconnect);
-        StoreLoader.loadStore(environment, segmentFiles, stored -> openStore(stored, activator));
+        ConversionBarrier barrier =
+                new ConversionBarrier(environment, transport, () -> directory, () -> !replicas.isEmpty());
+        transport.register(ConversionReport.class, barrier::handleReport);
+        StoreLoader.loadStore(environment, segmentFiles, stored -> {
+            if (stored.log().version() == 1 && !acceptsDataLoss) {
+                barrier.awaitMajorities(stored, () -> openStore(stored, activator));
+            } else {
+                openStore(stored, activator);
+            }
+        });
     }
 
     @Override

@@ -23,7 +23,8 @@ public final class ReplicaMessages {
             LimitReport.class,
             RebootWaitReport.class,
             RemovalQuery.class,
-            RemovalUnknown.class);
+            RemovalUnknown.class,
+            ConversionReport.class);
 
     /**
      * The Raft messages of all ranges from one node to another, with the evidence that reveals a rolled-back disk.
@@ -87,6 +88,13 @@ public final class ReplicaMessages {
             long freeTagBytes,
             long freeTagReferenceBytes,
             long freeTagRecoveryBytes) {}
+
+    /**
+     * The sender has converted its segment files of release 0.1.0, and repeats this until it may rewrite its log.
+     *
+     * @param isCommitted set in the reply of a node whose replicas are open, so that release 0.1.0 no longer starts on it
+     */
+    public record ConversionReport(boolean isCommitted) {}
 
     /** The sender's replicas that wait for other nodes after a reboot. It is repeated each second while there are any. */
     public record RebootWaitReport(List<RebootWait> waits) {}

@@ -1,0 +1,109 @@
+package io.orthant.server.replica;
+
+import io.orthant.raft.Configuration;
+import io.orthant.raft.Member;
+import io.orthant.server.replica.ReplicaMessages.ConversionReport;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delays the first log write on a data directory of release 0.1.0, after which that release refuses the directory, until a
+ * majority of every range has converted its segment files. So one of the two versions can always serve all ranges.
+ */
+final class ConversionBarrier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConversionBarrier.class);
+
+    private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int REPORTS_PER_WARNING = 60;
+
+    private final Environment environment;
+    private final Transport transport;
+    private final Supplier<RecoveryDirectory> directory;
+    private final BooleanSupplier hasOpenReplicas;
+    private final Set<String> preparedNodeIds = new TreeSet<>();
+    private List<Configuration> storedConfigurations = List.of();
+    private @Nullable Runnable pendingCallback;
+    private int reportCount;
+
+    ConversionBarrier(
+            Environment environment,
+            Transport transport,
+            Supplier<RecoveryDirectory> directory,
+            BooleanSupplier hasOpenReplicas) {
+        this.environment = environment;
+        this.transport = transport;
+        this.directory = directory;
+        this.hasOpenReplicas = hasOpenReplicas;
+    }
+
+    /** Runs {@code callback} once the log of {@code stored}, whose files are converted, may be rewritten. */
+    void awaitMajorities(StoredNode stored, Runnable callback) {
+        storedConfigurations = stored.replicas().stream()
+                .map(replica -> replica.log.getLatestConfiguration())
+                .toList();
+        preparedNodeIds.add(environment.nodeId());
+        pendingCallback = callback;
+        pollMajorities();
+    }
+
+    void handleReport(String nodeId, ConversionReport report) {
+        if (pendingCallback != null && report.isCommitted()) {
+            releaseBarrier();
+        } else if (pendingCallback != null) {
+            preparedNodeIds.add(nodeId);
+        } else if (!report.isCommitted() && hasOpenReplicas.getAsBoolean()) {
+            transport.send(nodeId, Transport.Lane.INTERACTIVE, new ConversionReport(true));
+        }
+    }
+
+    private void pollMajorities() {
+        if (pendingCallback == null) {
+            return;
+        }
+        List<Configuration> configurations = new ArrayList<>(storedConfigurations);
+        directory.get().listDescriptors().forEach(descriptor -> configurations.add(descriptor.configuration()));
+        Set<String> peerNodeIds = new TreeSet<>();
+        Set<String> missingNodeIds = new TreeSet<>();
+        for (Configuration configuration : configurations) {
+            Set<String> voterNodeIds = new TreeSet<>(
+                    configuration.getVoters().stream().map(Member::nodeId).toList());
+            peerNodeIds.addAll(voterNodeIds);
+            voterNodeIds.removeAll(preparedNodeIds);
+            if (configuration.getVoterCount() - voterNodeIds.size() < configuration.getQuorumSize()) {
+                missingNodeIds.addAll(voterNodeIds);
+            }
+        }
+        if (missingNodeIds.isEmpty()) {
+            releaseBarrier();
+            return;
+        }
+        peerNodeIds.remove(environment.nodeId());
+        peerNodeIds.forEach(nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, new ConversionReport(false)));
+        if (reportCount++ % REPORTS_PER_WARNING == 0) {
+            LOGGER.warn(
+                    "The upgrade from release 0.1.0 waits for nodes {}, without which a range has no majority. Start them, or"
+                            + " stop all nodes and start release 0.1.0 again. If they are lost, restart this node with"
+                            + " --accept-data-loss",
+                    missingNodeIds);
+        }
+        environment.loop().schedule(REPORT_PERIOD_NANOS, this::pollMajorities);
+    }
+
+    private void releaseBarrier() {
+        Runnable callback = pendingCallback;
+        pendingCallback = null;
+        if (callback != null) {
+            callback.run();
+        }
+    }
+}
