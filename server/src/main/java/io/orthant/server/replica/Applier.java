@@ -7,6 +7,8 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.raft.Entry;
 import io.orthant.raft.RaftLog;
+import io.orthant.server.replica.tags.TagChange;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers.Priority;
@@ -45,6 +47,9 @@ final class Applier {
     interface Listener {
         /** Called in log order, when {@link #getView} already includes the entry. */
         void onApplied(long index, RangeState.Result result);
+
+        /** Runs on a worker. {@code view} is readable only until this method returns. */
+        void beforeTagSwitch(ReadView view, TagChange change);
 
         /** The state is back from a worker, or memory has been released. */
         void onIdle();
@@ -351,6 +356,7 @@ final class Applier {
             List<Entry> entries, List<@Nullable Command> commands, long maxDeltaBytes) {
         List<RangeState.Result> results = new ArrayList<>(entries.size());
         for (int offset = 0; offset < entries.size(); offset++) {
+            announceTagSwitch(commands.get(offset));
             results.add(state.apply(entries.get(offset), commands.get(offset)));
             if (state.getStore().getUnsavedBytes() >= maxDeltaBytes
                     || (offset + 1 < entries.size() && mustWaitForRenumbering(commands.get(offset + 1)))
@@ -359,6 +365,18 @@ final class Applier {
             }
         }
         return results;
+    }
+
+    private void announceTagSwitch(@Nullable Command command) {
+        if (command instanceof Command.ApplyWrite applyWrite
+                && applyWrite.write().operation() instanceof Operation.ChangeTags(TagStep.Resolve resolve)
+                && resolve.isCommitted()) {
+            ReadView view = state.createView();
+            TagChange change = view.tagVersions().findStaged(resolve.operationId());
+            if (change != null) {
+                listener.beforeTagSwitch(view, change);
+            }
+        }
     }
 
     private void publishView() {

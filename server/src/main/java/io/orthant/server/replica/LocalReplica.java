@@ -1,7 +1,9 @@
 package io.orthant.server.replica;
 
+import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.trace.Trace;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,4 +70,10 @@ public interface LocalReplica {
 
     /** Starts a leadership transfer if this replica leads and {@code nodeId} is an in-sync voter. */
     void transferLeadership(String nodeId);
+
+    /**
+     * Sets the only listener for the version before each switch to a save, replace or drop. It runs on a worker, and may read that
+     * version only until it returns.
+     */
+    void setSwitchListener(BiConsumer<ReadView, TagChange> listener);
 }

@@ -11,6 +11,7 @@ import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.RecoveryGate;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
+import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,7 @@ final class Replica implements LocalReplica {
     private final long openedIndex;
 
     private @Nullable Leadership leadership;
+    private volatile BiConsumer<ReadView, TagChange> switchListener = (_, _) -> {};
     private ReadView announcedView;
     private int announcedLeaderId;
     private long tickCommitIndex;
@@ -96,6 +99,11 @@ final class Replica implements LocalReplica {
             @Override
             public void onApplied(long index, RangeState.Result result) {
                 handleResult(index, result);
+            }
+
+            @Override
+            public void beforeTagSwitch(ReadView view, TagChange change) {
+                switchListener.accept(view, change);
             }
 
             @Override
@@ -253,6 +261,11 @@ final class Replica implements LocalReplica {
         boolean isCurrent = hasAppliedOwnTerm()
                 && getCommittedGeneration() == getDescriptor().getGeneration();
         viewWaiters.awaitIndex(isCurrent ? minimumIndex : Math.max(minimumIndex, raft.getCommitIndex()), callback);
+    }
+
+    @Override
+    public void setSwitchListener(BiConsumer<ReadView, TagChange> listener) {
+        switchListener = listener;
     }
 
     @Override

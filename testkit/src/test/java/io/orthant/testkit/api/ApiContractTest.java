@@ -132,11 +132,13 @@ class ApiContractTest {
     void exportsNoPartOfAnOutdatedPlan() {
         OrthantClient client = cluster.getClient();
         client.saveTag("exported", "a");
-        JsonNode version = api.post("/v1/export/plan", "{'expression': 'exported'}")
+        // The nodes keep no replaced version for so long an expression.
+        String expression = "exported" + " OR exported".repeat(1_000);
+        JsonNode version = api.post("/v1/export/plan", "{'expression': '" + expression + "'}")
                 .getJson()
                 .get("version");
-        String part = "{'expression': 'exported', 'to_id': 65536, 'version': " + version + "}";
-        Export export = client.export("exported", QueryOptions.DEFAULT);
+        String part = "{'expression': '" + expression + "', 'to_id': 65536, 'version': " + version + "}";
+        Export export = client.export(expression, QueryOptions.DEFAULT);
         assertThat(api.post("/v1/export", part).getText()).isEqualTo("1\n2\n");
 
         client.saveTag("exported", "ANY(age:*)");
@@ -146,6 +148,23 @@ class ApiContractTest {
         export.forEach(userIds::add);
         assertThat(userIds).containsExactly(1L, 2L, 70000L);
         client.dropTag("exported");
+    }
+
+    @Test
+    void exportsThePlannedVersionAfterASave() {
+        OrthantClient client = cluster.getClient();
+        client.saveTag("planned", "ANY(age:*)");
+        Export export = client.export("planned", QueryOptions.DEFAULT);
+
+        client.saveTag("planned", "a BUT NOT a");
+
+        List<Long> userIds = new ArrayList<>();
+        export.forEach(userIds::add);
+        assertThat(userIds).containsExactly(1L, 2L, 70000L);
+        assertThat(export.toBitmap().isEmpty())
+                .as("the second read has a new plan")
+                .isTrue();
+        client.dropTag("planned");
     }
 
     @Test

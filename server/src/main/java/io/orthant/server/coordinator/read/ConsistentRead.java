@@ -5,8 +5,10 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.VersionLimit;
 import io.orthant.server.coordinator.read.quorum.Query;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a job until all ranges agree on the saves, replaces and drops of the tags that it reads. An operation that one range
@@ -21,6 +23,9 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
 
     /** Later attempts bypass batches and delegates, whose queues make the ranges take their versions further apart. */
     private static final int MAX_SHARED_ATTEMPT_COUNT = 2;
+
+    /** Keeping versions takes a message to every node, so a read first tries again without, if it has time for this many attempts. */
+    private static final int MIN_REMAINING_ATTEMPT_COUNT = 16;
 
     record Result(JobResult jobResult, long pinId, ReadVersion version) {
         void releasePin(ReadContext context) {
@@ -41,7 +46,13 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
 
     /** Reads {@code minimum} or a later version. */
     CompletableFuture<Result> readAtLeast(ReadVersion minimum) {
-        return runAttempt(minimum, 1);
+        return runAttempt(minimum, null, null, 1);
+    }
+
+    /** Like {@link #readAtLeast}, but a range that has passed {@code planned} reads the version that it keeps for that export plan. */
+    CompletableFuture<Result> readPlanned(ReadVersion planned) {
+        VersionKeeper keeper = VersionKeeper.tryCreate(context, job);
+        return runAttempt(planned, keeper == null ? null : keeper.renewLimit(planned), null, 1);
     }
 
     static OrthantException createTagIncomplete(String tagDescription) {
@@ -50,12 +61,14 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
                 "a save, replace or drop of " + tagDescription + " had reached only some ranges; repeat the query");
     }
 
-    private CompletableFuture<Result> runAttempt(ReadVersion minimum, int attemptCount) {
+    /** @param keeper unless null, has kept versions since the start of the previous attempt or of this one */
+    private CompletableFuture<Result> runAttempt(
+            ReadVersion minimum, @Nullable VersionLimit limit, @Nullable VersionKeeper keeper, int attemptCount) {
         long startNanos = context.getNanoTime();
         // With one pin for all attempts, a late frame of an earlier one could overwrite a version with staged copies.
         long pinId = isPinned ? context.createPinId() : Job.NO_PIN;
-        Query.Mode attemptMode = attemptCount > MAX_SHARED_ATTEMPT_COUNT ? mode.toUnshared() : mode;
-        return context.runJob(job.forAttempt(pinId, minimum.committedIds()), interval, attemptMode)
+        Query.Mode attemptMode = attemptCount > MAX_SHARED_ATTEMPT_COUNT || limit != null ? mode.toUnshared() : mode;
+        return context.runJob(job.forAttempt(pinId, minimum.committedIds(), limit), interval, attemptMode)
                 .thenCompose(jobResult -> {
                     Result result = new Result(jobResult, pinId, minimum.addOperations(jobResult.digest()));
                     String mixedTag = minimum.findMixedTag(jobResult.digest());
@@ -69,7 +82,23 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
                         throw createTagIncomplete(mixedTag);
                     }
                     context.services().tagRetryCounter().increment();
-                    return runAttempt(result.version, attemptCount + 1);
+                    if (keeper != null) {
+                        return runAttempt(result.version, keeper.createLimit(result.version), keeper, attemptCount + 1);
+                    }
+                    boolean isSlow = (context.deadlineNanos() - now) / MIN_REMAINING_ATTEMPT_COUNT < now - startNanos;
+                    return attemptCount > 1 || isSlow
+                            ? keepVersionsAndRetry(result.version, attemptCount + 1)
+                            : runAttempt(result.version, null, null, attemptCount + 1);
                 });
+    }
+
+    /** The next attempt finds the newest version in any range. If the ranges differ again, the one after it can ask all for that version. */
+    private CompletableFuture<Result> keepVersionsAndRetry(ReadVersion minimum, int attemptCount) {
+        VersionKeeper keeper = VersionKeeper.tryCreate(context, job);
+        if (keeper == null) {
+            return runAttempt(minimum, null, null, attemptCount);
+        }
+        keeper.startKeeping();
+        return runAttempt(minimum, null, keeper, attemptCount).whenComplete((_, _) -> keeper.stopKeeping(null));
     }
 }

@@ -25,6 +25,7 @@ import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.coordinator.read.service.AsyncSemaphore;
 import io.orthant.server.coordinator.read.service.FrameService;
 import io.orthant.server.coordinator.read.service.PinTable;
+import io.orthant.server.coordinator.read.service.ReplacedVersions;
 import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
@@ -96,9 +97,10 @@ public final class QueryCoordinator {
                 view,
                 rpc,
                 new Dispatcher(environment, view, rpc, fanOut),
+                new ReplacedVersions(environment, replicas),
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(environment);
-        frameService = new FrameService(environment, replicas, pins);
+        frameService = new FrameService(environment, replicas, pins, services.replacedVersions());
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         clientQueues = new ClientQueues(loop);
@@ -112,6 +114,7 @@ public final class QueryCoordinator {
     public void start() {
         services.rpc().start(services.environment().random());
         pins.start(services.transport());
+        services.replacedVersions().start(services.transport());
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
                 case Request.Frame frame -> frameService.handleFrame(frame, call);
@@ -229,11 +232,7 @@ public final class QueryCoordinator {
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
-        return submitRequest(
-                options,
-                false,
-                context -> job.run(context, job.isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false)
-                        .thenApply(ExportPlan::of));
+        return submitRequest(options, false, context -> job.runPlan(context).thenApply(ExportPlan::of));
     }
 
     /**

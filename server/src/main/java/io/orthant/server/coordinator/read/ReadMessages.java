@@ -13,7 +13,9 @@ public final class ReadMessages {
             Message.Ping.class,
             Message.Pong.class,
             Message.RenewPin.class,
-            Message.ReleasePin.class);
+            Message.ReleasePin.class,
+            Message.KeepVersions.class,
+            Message.ReleaseVersions.class);
 
     private ReadMessages() {}
 }

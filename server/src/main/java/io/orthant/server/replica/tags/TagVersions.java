@@ -74,6 +74,15 @@ public record TagVersions(
         return operationId <= completedId || resolvedIds.contains(operationId);
     }
 
+    /** Returns the highest ID up to which this range has resolved every operation. */
+    public long computeResolvedPrefixId() {
+        long operationId = completedId;
+        for (long resolvedId : resolvedIds.stream().sorted().toList()) {
+            operationId = resolvedId == operationId + 1 ? resolvedId : operationId;
+        }
+        return operationId;
+    }
+
     public TagVersions withStaged(TagChange change) {
         return new TagVersions(
                 completedId, forgottenId, append(staged, change), resolvedIds, idsByTag, idsByPrefix, userAddingIds);

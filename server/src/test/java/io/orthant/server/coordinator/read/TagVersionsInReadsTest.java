@@ -10,6 +10,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.CountsResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
@@ -17,6 +18,7 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.service.PinTable;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.replica.Operation;
@@ -30,9 +32,12 @@ import io.orthant.server.simulated.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,7 +45,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each of four ranges, "old" and "target" have one user, and "new" has two others. */
 class TagVersionsInReadsTest {
@@ -186,12 +190,13 @@ class TagVersionsInReadsTest {
         assertThat(getRetryCount()).isPositive();
     }
 
+    /** The ranges keep no version for so long an expression. */
     @Test
     void aCountThatMeetsAnotherSaveInEachAttemptNamesTheTag() {
         startCluster(false);
         CompletableFuture<?> saves = repeatSaves(cluster.nodes.getFirst(), 1_000);
         CompletableFuture<CountResponse> count =
-                startDelayedCount("old OR target", TagVersionsInReadsTest::readsLastRange);
+                startDelayedCount("old OR target" + " OR old".repeat(2_000), TagVersionsInReadsTest::readsLastRange);
 
         assertThat(cluster.awaitError(count, ErrorCode.TAG_INCOMPLETE).getDetail())
                 .contains("target")
@@ -200,7 +205,6 @@ class TagVersionsInReadsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "ranges keep no replaced copy of a tag", withExceptions = CompletionException.class)
     void aCountOverASlowLinkSucceedsBesideSaves() {
         startCluster(false);
         var _ = repeatSaves(cluster.nodes.getFirst(), 1_000);
@@ -209,11 +213,138 @@ class TagVersionsInReadsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "ranges keep no replaced copy of a tag", withExceptions = CompletionException.class)
     void anExportByPartsOutlastsASave() throws IOException {
         startCluster(false);
         ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
         saveTag("target", "new");
+        assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE);
+    }
+
+    @Test
+    void aPartHasTheUpdatesUpToTheFirstSaveAfterItsPlan() throws IOException {
+        startCluster(false);
+        saveTag("target", "new");
+        saveTag("target", "old");
+        assertThat(getKeptBytes()).as("without a reader").isZero();
+        ExportPlan firstPlan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        cluster.addUsers("target", 3 * RANGE_SIZE + 7);
+        saveTag("target", "new");
+        cluster.addUsers("target", 3 * RANGE_SIZE + 8);
+        ExportPlan secondPlan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        simulation.awaitResult(cluster.nodes.getFirst().tags().dropTags(TagSet.ofName("target"), WRITE));
+        double keptBytes = getKeptBytes();
+        simulation.awaitResult(repeatSaves(cluster.nodes.getFirst(), 10));
+
+        assertThat(exportLastPart(firstPlan)).containsExactly(3 * RANGE_SIZE, 3 * RANGE_SIZE + 7);
+        assertThat(exportLastPart(secondPlan))
+                .containsExactly(3 * RANGE_SIZE + 1, 3 * RANGE_SIZE + 2, 3 * RANGE_SIZE + 8);
+        assertThat(getKeptBytes())
+                .as("one version per plan and range")
+                .isPositive()
+                .isLessThanOrEqualTo(2 * keptBytes);
+        assertThat(countUsers("target")).isEqualTo(4);
+    }
+
+    /** The version before the first save lacks the update. Both saves are complete, but the ranges still list only the second. */
+    @Test
+    void aVersionThatIsKeptForAnOldPlanDoesNotServeANewOne() throws IOException {
+        startCluster(false);
+        simulation.awaitResult(queries.planExport("target", LAST_RANGE));
+        saveTag("target", "new");
+        saveTag("target", "old");
+        cluster.addUsers("target", 3 * RANGE_SIZE + 7);
+
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", LAST_RANGE));
+
+        assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE, 3 * RANGE_SIZE + 7);
+    }
+
+    /** Two tags are saved independently, and "added" gains a user in every range before each count. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsFromKeptVersionsAreFreshAndUnmixed(boolean usesDelegates) {
+        startCluster(usesDelegates);
+        saveTag("second", "old");
+        Random random = new Random(1);
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, message) -> message instanceof Message.Call
+                        ? Duration.ofMillis(random.nextInt(60)).toNanos()
+                        : 0);
+        CompletableFuture<Void> saves = CompletableFuture.allOf(
+                repeatSaves(cluster.nodes.get(0), "target", 60), repeatSaves(cluster.nodes.get(4), "second", 60));
+        Map<Integer, CompletableFuture<CountsResponse>> countsByAddedCount = new TreeMap<>();
+        double maxKeptBytes = 0;
+
+        for (int addedCount = RANGE_COUNT; !saves.isDone(); addedCount += RANGE_COUNT) {
+            cluster.addUsers("added", listIds(addedCount, addedCount + 1));
+            countsByAddedCount.put(addedCount, queries.countAll(List.of("target", "second", "added"), EVERYWHERE));
+            simulation.runFor(Duration.ofMillis(10));
+            maxKeptBytes = Math.max(maxKeptBytes, getKeptBytes());
+        }
+
+        assertThat(maxKeptBytes).isPositive();
+        countsByAddedCount.forEach((addedCount, response) -> {
+            long[] counts = simulation.awaitResult(response).counts();
+            assertThat(List.of(counts[0], counts[1])).isSubsetOf(4L, 8L);
+            assertThat(counts[2]).isGreaterThanOrEqualTo(addedCount);
+        });
+    }
+
+    @Test
+    void partsRenewAKeptVersionForTenMinutes() throws IOException {
+        startCluster(false);
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        saveTag("target", "new");
+        for (int index = 0; index < 5; index++) {
+            simulation.runFor(Duration.ofSeconds(110));
+            assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE);
+        }
+
+        simulation.runFor(Duration.ofSeconds(55));
+
+        assertThat(getKeptBytes()).isZero();
+        assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContaining("conflict");
+    }
+
+    @Test
+    void keptVersionsStayWithinAnEighthOfTheHeap() {
+        startCluster(false);
+        ReadCluster.TestNode holder =
+                cluster.getNode(cluster.listRanges().getLast().leaderNodeId());
+        long maxBytes = holder.process().getEnvironment().heapBytes() / 8;
+        // Each tag is a bitset of 128 KiB.
+        long[] userIds = LongStream.range(0, RANGE_SIZE / 2)
+                .map(index -> 3 * RANGE_SIZE + 2 * index)
+                .toArray();
+        IntStream.range(0, 16).forEach(index -> cluster.addUsers("wide:" + index, userIds));
+        List<Double> keptBytes = new ArrayList<>();
+
+        for (int index = 0; index < maxBytes >> 20; index++) {
+            simulation.awaitResult(queries.planExport("ANY(wide:*) OR target", EVERYWHERE));
+            saveTag("target", "new");
+            keptBytes.add(getKeptBytes(holder));
+        }
+
+        assertThat(Collections.max(keptBytes)).isBetween(0.9 * (double) maxBytes, (double) maxBytes);
+    }
+
+    @Test
+    void aPlanDoesNotExpireWithAnEarlierDrop() throws IOException {
+        startCluster(false);
+        saveTag("unrelated", "old");
+        simulation.awaitResult(cluster.nodes.getFirst().tags().dropTags(TagSet.ofName("unrelated"), WRITE));
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+
+        simulation.runFor(Duration.ofMinutes(16));
+
+        assertThat(cluster.getNode(cluster.listRanges().getLast().leaderNodeId())
+                        .replicas()
+                        .findReplicaContaining(3 * RANGE_SIZE)
+                        .getView()
+                        .tagVersions()
+                        .forgottenId())
+                .isEqualTo(2);
         assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE);
     }
 
@@ -248,6 +379,11 @@ class TagVersionsInReadsTest {
         assertThat(exportLastPart(plan)).hasSize(2);
 
         saveTag("target", "old");
+        assertThat(exportLastPart(plan))
+                .as("while the range keeps the plan's version")
+                .hasSize(2);
+        simulation.runFor(Duration.ofNanos(PinTable.EXPIRY_NANOS).plusSeconds(2));
+        assertThat(getKeptBytes()).isZero();
         assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContainingAll("conflict", "target");
         advanceWatermark(true);
         assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContaining("conflict");
@@ -314,11 +450,15 @@ class TagVersionsInReadsTest {
     }
 
     private static CompletableFuture<?> repeatSaves(ReadCluster.TestNode node, int saveCount) {
+        return repeatSaves(node, "target", saveCount);
+    }
+
+    private static CompletableFuture<?> repeatSaves(ReadCluster.TestNode node, String tag, int saveCount) {
         return saveCount == 0
                 ? CompletableFuture.allOf()
                 : node.tags()
-                        .saveTag("target", saveCount % 2 == 0 ? "new" : "old", false, WRITE)
-                        .thenCompose(_ -> repeatSaves(node, saveCount - 1));
+                        .saveTag(tag, saveCount % 2 == 0 ? "new" : "old", false, WRITE)
+                        .thenCompose(_ -> repeatSaves(node, tag, saveCount - 1));
     }
 
     /** Drops unrelated tags until the ranges no longer list the earlier operations, or have even deleted their records. */
@@ -378,5 +518,20 @@ class TagVersionsInReadsTest {
                 .metrics()
                 .counter("orthant.read.tag.retries")
                 .count();
+    }
+
+    private double getKeptBytes() {
+        return cluster.nodes.stream()
+                .mapToDouble(TagVersionsInReadsTest::getKeptBytes)
+                .sum();
+    }
+
+    private static double getKeptBytes(ReadCluster.TestNode node) {
+        return node.process()
+                .getEnvironment()
+                .metrics()
+                .get("orthant.read.replaced.bytes")
+                .gauge()
+                .value();
     }
 }

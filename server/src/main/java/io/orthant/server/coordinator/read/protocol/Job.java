@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.replica.RestoreFence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
  * @param committedIds ascending; a range that has only staged one of these operations reads its staged copies
  * @param clientId the client that every node charges for the work
+ * @param limit unless null, a range that has passed it reads a replaced version if it keeps one. The job must have a frame of its own
+ * @param reportsResolvedPrefix if true, the {@code completedId} of a digest also covers what its range alone has resolved. The job
+ *     must read all ranges
  */
 public record Job(
         Kind kind,
@@ -21,7 +25,9 @@ public record Job(
         long pinId,
         @Nullable String listedPrefix,
         List<Long> committedIds,
-        long clientId) {
+        long clientId,
+        @OptionalField(1) @Nullable VersionLimit limit,
+        @OptionalField(2) @Nullable Boolean reportsResolvedPrefix) {
     public static final long NO_PIN = 0;
 
     /** Keeps the replies of 1,000 ranges to one {@link Kind#READ_IDLE_TIMES} within some tens of MB. */
@@ -45,7 +51,7 @@ public record Job(
     }
 
     public Job(Kind kind, List<String> arguments, int operandCount, long pinId) {
-        this(kind, arguments, operandCount, pinId, null, List.of(), 0);
+        this(kind, arguments, operandCount, pinId, null, List.of(), 0, null, null);
     }
 
     public int getValueCount() {
@@ -64,14 +70,37 @@ public record Job(
     }
 
     public Job withListedPrefix(String prefix) {
-        return new Job(kind, arguments, operandCount, pinId, prefix, committedIds, clientId);
+        return new Job(
+                kind, arguments, operandCount, pinId, prefix, committedIds, clientId, limit, reportsResolvedPrefix);
     }
 
-    public Job forAttempt(long newPinId, List<Long> newCommittedIds) {
-        return new Job(kind, arguments, operandCount, newPinId, listedPrefix, newCommittedIds, clientId);
+    public Job forAttempt(long newPinId, List<Long> newCommittedIds, @Nullable VersionLimit newLimit) {
+        return new Job(
+                kind,
+                arguments,
+                operandCount,
+                newPinId,
+                listedPrefix,
+                newCommittedIds,
+                clientId,
+                newLimit,
+                reportsResolvedPrefix);
     }
 
     public Job withClientId(long newClientId) {
-        return new Job(kind, arguments, operandCount, pinId, listedPrefix, committedIds, newClientId);
+        return new Job(
+                kind,
+                arguments,
+                operandCount,
+                pinId,
+                listedPrefix,
+                committedIds,
+                newClientId,
+                limit,
+                reportsResolvedPrefix);
+    }
+
+    public Job withResolvedPrefix() {
+        return new Job(kind, arguments, operandCount, pinId, listedPrefix, committedIds, clientId, limit, true);
     }
 }

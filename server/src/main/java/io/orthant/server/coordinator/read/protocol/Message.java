@@ -28,4 +28,10 @@ public sealed interface Message {
     record RenewPin(long pinId) implements Message {}
 
     record ReleasePin(long pinId) implements Message {}
+
+    /** Asks a node to keep each version of {@code tags} that a save, replace or drop ends within {@code timeoutNanos}. */
+    record KeepVersions(long readerId, ReadTags tags, long timeoutNanos) implements Message {}
+
+    /** Ends a {@link KeepVersions}. The versions for {@code keptLimit}, unless null, stay as long as a pin, or start that period again. */
+    record ReleaseVersions(long readerId, @Nullable VersionLimit keptLimit) implements Message {}
 }

@@ -202,7 +202,7 @@ final class CompiledJobs {
         }
         List<OperationDigest> digests = jobs.stream()
                 .map(compiled -> DigestBuilder.computeDigest(
-                        compiled, getJobView(compiled, view, stagedViews).tagVersions()))
+                        compiled, getJobView(compiled, view, stagedViews).tagVersions(), versions))
                 .toList();
         if (digests.stream().allMatch(digests.getFirst()::equals)) {
             digests = List.of(digests.getFirst());

@@ -28,7 +28,8 @@ final class DigestBuilder {
         omittedId = versions.forgottenId();
     }
 
-    static OperationDigest computeDigest(CompiledJob compiled, TagVersions versions) {
+    /** {@code versions} is {@code applied} after the switch of the staged copies that the job reads. */
+    static OperationDigest computeDigest(CompiledJob compiled, TagVersions versions, TagVersions applied) {
         DigestBuilder builder = new DigestBuilder(compiled.job(), versions);
         for (Operand operand : compiled.operands()) {
             if (operand.term() instanceof Expression.TagMatcher matcher) {
@@ -45,7 +46,11 @@ final class DigestBuilder {
             versions.userAddingIds().forEach(operationId -> builder.addOperation("", operationId));
         }
         return new OperationDigest(
-                versions.completedId(), builder.omittedId, List.copyOf(builder.entriesById.values()));
+                Boolean.TRUE.equals(compiled.job().reportsResolvedPrefix())
+                        ? applied.computeResolvedPrefixId()
+                        : versions.completedId(),
+                builder.omittedId,
+                List.copyOf(builder.entriesById.values()));
     }
 
     private void addOperation(String tag, long operationId) {

@@ -5,6 +5,7 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.protocol.VersionLimit;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.Route;
 import io.orthant.server.replica.Attestation;
@@ -40,6 +41,7 @@ public final class FrameService {
     private final Environment environment;
     private final LocalReplicas replicas;
     private final PinTable pins;
+    private final ReplacedVersions replacedVersions;
     private final WorkerLoad load;
     private final PlanCache planCache = new PlanCache();
 
@@ -48,10 +50,12 @@ public final class FrameService {
 
     private int activeJobCount;
 
-    public FrameService(Environment environment, LocalReplicas replicas, PinTable pins) {
+    public FrameService(
+            Environment environment, LocalReplicas replicas, PinTable pins, ReplacedVersions replacedVersions) {
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
+        this.replacedVersions = replacedVersions;
         load = new WorkerLoad(environment);
     }
 
@@ -131,8 +135,12 @@ public final class FrameService {
             return;
         }
         Job job = frame.jobs().getFirst();
-        ViewSource source =
+        ViewSource freshSource =
                 job.committedIds().isEmpty() ? ViewSource.ofNewest(replica, view) : ViewSource.ofExact(view);
+        VersionLimit limit = job.limit();
+        ViewSource source = limit == null || frame.jobs().size() > 1
+                ? freshSource
+                : replacedVersions.limitSource(freshSource, replica, limit);
         if (job.pinId() == Job.NO_PIN) {
             startEvaluation(frame, slot, replica, view, source);
             return;
@@ -169,6 +177,7 @@ public final class FrameService {
         // A shared task moves on to later versions, in which a repeated job could meet the next save.
         boolean isShareable = !frame.isBulk()
                 && pinId == Job.NO_PIN
+                && frame.jobs().getFirst().limit() == null
                 && frame.jobs().getFirst().committedIds().isEmpty();
         RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
         if (latest == null || !latest.tryJoin(slot, view, interval)) {
