@@ -42,10 +42,8 @@ versions were issued again, and every comparison of them preferred the abandoned
 
 ## What remains
 
-- A rolled-back disk beside an empty one loses writes without the option. To the three nodes that equals a power loss in which one disk was lost and one replica lagged, so refusing would stop that
-  ordinary case too. It is a documented limit, and `emptyDiskDoesNotConfirmARolledBackOne` is expected to fail.
+- A rolled-back disk beside an empty one was at first left as a limit, and [fixed later](bug-empty-disk-confirms-rollback.md).
 - A lost right half whose majority was missing during the operator's step can elect a leader when it returns. No test covers that.
-- No random run takes the operator's step on a rolled-back disk.
 
 ## Tests
 

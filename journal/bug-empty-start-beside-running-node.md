@@ -23,6 +23,7 @@ since every vote and entry follows the offset in the log.
 
 **What remains.** A node has one position for all its ranges. If the empty node follows a leader in any range, the real disk is old in all. A range that has two such replicas needs `--accept-data-loss`, and then
 continues from its newest log. Telling ranges apart needs evidence per range in the machine's memory and at the witnesses, and was not attempted.
+The range's third replica cannot stand in for that evidence: it takes part in the first confirmation of an empty disk but stores nothing of it, and a position does not show whether it stems from an empty start or a rollback.
 
 **Cost.** One more node image in the life of a disk. It shifts the seeded runs, which failed `ControllerTest.hotTailSplitsWithinSecondsAndThenNoFurther`.
 That test depends on its seed: it expects even replica counts, the balancer tolerates 1.25 times the mean, and 7 of the seeds 1 to 12 failed both before and after the change. Logging the image with the next record, without an fsync of its own, did not make it pass, and was not kept.

@@ -14,7 +14,7 @@ and replied as if they had staged the operation.
 
 ## Fix
 
-The [reconciliation](reconciliation.md) continues 2^32 above the highest ID that any node knows, plus a random offset. Continuing right above that
+The [reconciliation](reconciliation.md) continues far above the highest ID that any node knows, plus a random offset. Continuing right above that
 ID is not enough: a running coordinator may hold a higher one, and would decide somebody else's operation.
 
 A range that does not apply a staging step, or a commit, now replies `NOT_APPLIED`, and the request fails. A new `Outcome` was the first idea. But nodes of

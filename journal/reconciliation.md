@@ -14,7 +14,7 @@ different instants reaches the same states without the option.
 | Members | Replicas of a later configuration | [A removed replica wins](bug-removed-replica-leads.md) | The newer log wins |
 | Removals | Tombstones | A voter never votes, so nobody is elected | The voter is dropped |
 | Next replica ID | Tombstones | A node refuses the snapshot of a new replica | Raised |
-| Operation IDs | All other ranges, running coordinators | [Ignored saves and drops](bug-reissued-operation-ids.md) | The first range skips 2^32 IDs |
+| Operation IDs | All other ranges, running coordinators | [Ignored saves and drops](bug-reissued-operation-ids.md) | The first range skips 2^24 IDs |
 | Resolved operations | The first range | [Stale staged copies](bug-stale-staged-copy.md) | Discarded |
 | Records of switched tags | All other ranges | `tag_incomplete` until the next operation | An empty operation follows |
 | Metadata version | Every directory | [Ignored revocations](bug-ignored-metadata.md) | An offset, and the newest copy is adopted |
@@ -44,7 +44,8 @@ before that commit leads to the same election again.
    not suffice, since an old log does not name the nodes that hold its successors. Replies add the nodes that they know.
 3. A replica with a newer applied entry wins. It sends its state, because it may be a learner.
 4. Without the option, any proof of a lost split, move or operation stops the range. That is the copy at different instants.
-5. Otherwise the first entry is a `Reconcile`. Its margins cover what no reply shows, such as an operation ID that only a running coordinator has.
+5. Otherwise the first entry is a `Reconcile`. Its margins cover what no reply shows, such as an operation ID that only a running coordinator has. With the option, the values also
+   [follow the clock](bug-second-accepted-loss.md).
 
 Replicas without a leader cannot apply the ends of their logs, so both sides decode those entries. Comparing only applied
 states would report losses in a consistent copy.
@@ -55,7 +56,7 @@ A step that does nothing now says so (`TagStep.NOT_APPLIED`), and a revocation r
 
 - **Raising `completedId` in the reconciled range** was to make lost tags readable. A query compares with the lowest value of all ranges, so it needs a
   real operation, which the registry repeats until every range has it.
-- **Comparing intervals of operation IDs** gives false alarms: in a copy, the first range may already have skipped its 2^32 IDs. The evidence lists IDs instead.
+- **Comparing intervals of operation IDs** gives false alarms: in a copy, the first range may already have skipped its IDs. The evidence lists IDs instead.
 - **Routes tell which voters were removed.** In 1 of the first 50 random runs, only the removed node's tombstone knew. It now answers vote requests.
 - **Some voter is always left.** In another of those runs, a learner had the only replica of a right half. A learner without a leader now offers its snapshot.
 
@@ -68,8 +69,5 @@ A step that does nothing now says so (`TagStep.NOT_APPLIED`), and a revocation r
 
 ## What remains
 
-- A node that missed a split holds the right half only inside its old parent. If the left half has a newer replica, that one replaces the parent. Two lost disks
-  can then leave the right half without any log: 13 of 700 random runs, which split every second. The range stays unavailable, and needs a backup. Keeping
-  the parent until each right half is known to be alive would delay every ordinary repair. Creating the range empty would turn unmounted volumes into a total loss.
 - A request that committed before the loss, and is repeated with the same sequence afterwards, gets 200 although a range may lack it.
 - A node that joined after the newest remaining directory was written is not waited for. The margins make its replicas obsolete when it returns.

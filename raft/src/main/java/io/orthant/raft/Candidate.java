@@ -78,14 +78,21 @@ final class Candidate implements Role {
         long intactCount = countGrants(StateLoss.NONE);
         boolean hasIntactMajority = intactCount >= configuration.getQuorumSize()
                 && hasGrants(configuration, replicaId -> !node.isRequiredVoter(replicaId));
-        if (hasIntactMajority || (isUnanimous && hasUndamagedQuorum(configuration))) {
+        boolean isLogIncomplete = node.getRecoveryGate().isLogIncomplete();
+        if (!isLogIncomplete && (hasIntactMajority || (isUnanimous && hasUndamagedQuorum(configuration)))) {
             FirstEntry entry =
                     hasSkippedTerms() ? node.getRecoveryGate().requestFirstEntryAfterTrust() : FirstEntry.EMPTY;
             if (entry != null && hasQuorum(Objects.requireNonNullElse(entry.configuration(), configuration))) {
                 win(isUnanimous ? grants : Map.of(), entry);
             }
         } else if (toleratesLosses && hasGrants(configuration, node.getRecoveryGate()::isRemoved)) {
-            FirstEntry entry = node.getRecoveryGate().requestFirstEntry();
+            boolean hasLostVoter = isLogIncomplete
+                    || (countGrants(StateLoss.CERTAIN) > 0
+                            && intactCount <= voterCount - configuration.getQuorumSize());
+            boolean isMinority =
+                    intactCount + countGrants(StateLoss.UNVERIFIED) > voterCount - configuration.getQuorumSize();
+            FirstEntry entry =
+                    node.getRecoveryGate().requestFirstEntry(new RecoveryGate.Damage(hasLostVoter, isMinority));
             if (entry != null
                     && hasGrants(Objects.requireNonNullElse(entry.configuration(), configuration), _ -> false)) {
                 win(grants, entry);
@@ -95,7 +102,9 @@ final class Candidate implements Role {
 
     /** Returns whether the voters without evidence of a loss intersect every majority. All voters must have granted. */
     private boolean hasUndamagedQuorum(Configuration configuration) {
-        long undamagedCount = countGrants(StateLoss.NONE) + countGrants(StateLoss.UNVERIFIED);
+        // Only a voter that has kept its log can reveal the rollback of an unverified one.
+        boolean hasDamagedVoter = countGrants(StateLoss.SUSPECTED) + countGrants(StateLoss.CERTAIN) > 0;
+        long undamagedCount = countGrants(StateLoss.NONE) + (hasDamagedVoter ? 0 : countGrants(StateLoss.UNVERIFIED));
         return switch (configuration.getVoterCount()) {
             // A rolled-back disk may lack the promotion of a learner, which has no vote to prevent this election.
             case 1 -> undamagedCount == 1 && configuration.members().size() == 1;

@@ -56,6 +56,9 @@ public final class RaftNode {
     /** The replicas that have stored a vote during the current wait of an unverified replica, as far as it has seen. */
     private final Set<Integer> storedVoteReplicaIds = new HashSet<>();
 
+    /** The replicas whose latest response to a vote request has reported a certain loss. */
+    private final Set<Integer> lostReplicaIds = new HashSet<>();
+
     /** The stored commit index may lag behind a promised one, but the stored log does not. */
     private final long openedLastIndex;
 
@@ -153,6 +156,13 @@ public final class RaftNode {
                         .toList();
     }
 
+    /** Returns the voters whose latest response to a vote request has reported a certain loss. */
+    public List<Member> listLostVoters() {
+        return log.getLatestConfiguration().getVoters().stream()
+                .filter(voter -> lostReplicaIds.contains(voter.replicaId()))
+                .toList();
+    }
+
     /** Returns whether the group has stopped because it has two histories. Only {@link #setAcceptsStateLoss} resumes it. */
     public boolean hasDiverged() {
         return stateLoss == StateLoss.DIVERGED;
@@ -245,6 +255,14 @@ public final class RaftNode {
         }
     }
 
+    /** Drops the entries from {@code firstIndex} on, unless a leader is known. The owner must have proof that a later leader overwrote them. */
+    public void discardUncommittedEntries(long firstIndex) {
+        if (firstIndex > commitIndex && getLeaderId() == 0) {
+            replaceEntries(firstIndex, List.of());
+            becomeFollower(term);
+        }
+    }
+
     public void handleMessage(int senderId, RaftMessage message) {
         if (hasDiverged() || hasAbandonedHistory) {
             return;
@@ -263,7 +281,13 @@ public final class RaftNode {
         observeTerm(message.term());
         switch (message) {
             case VoteResponse response
-            when role instanceof Candidate candidate -> candidate.handleResponse(senderId, response);
+            when role instanceof Candidate candidate -> {
+                lostReplicaIds.remove(senderId);
+                if (response.stateLoss() == StateLoss.CERTAIN) {
+                    lostReplicaIds.add(senderId);
+                }
+                candidate.handleResponse(senderId, response);
+            }
             case Append append
             when append.term() < term ->
                 send(senderId, new AppendRejected(term, append.previousIndex(), commitIndex, recoveryNonce));

@@ -29,12 +29,31 @@ public interface RecoveryGate {
         static final FirstEntry EMPTY = new FirstEntry(null, new byte[0]);
     }
 
+    /**
+     * @param hasLostVoter the log is incomplete, or one voter has certainly lost its state and the intact ones do not intersect every
+     *     majority. No node may be left then that could reveal a rollback of another voter
+     * @param isMinority the voters with evidence of a loss are no majority, so nothing is lost if the unverified ones are current
+     */
+    record Damage(boolean hasLostVoter, boolean isMinority) {
+        public static final Damage NONE = new Damage(false, true);
+    }
+
     /** Returns whether a committed entry that the local log lacks has removed this voter, which therefore never votes. */
     boolean isRemoved(int replicaId);
+
+    /** Returns whether the local log lacks committed entries that other voters may lack too, although none has lost state. */
+    default boolean isLogIncomplete() {
+        return false;
+    }
 
     /** Returns null while the candidate must not lead. The candidate repeats the call at each tick. */
     @Nullable
     FirstEntry requestFirstEntry();
+
+    /** Like {@link #requestFirstEntry()}, with what the votes show. */
+    default @Nullable FirstEntry requestFirstEntry(Damage damage) {
+        return requestFirstEntry();
+    }
 
     /** Like {@link #requestFirstEntry}, for the first election after {@link RaftNode#trustDisk}. It must not wait for all members. */
     default @Nullable FirstEntry requestFirstEntryAfterTrust() {

@@ -125,13 +125,19 @@ public final class RangeStore implements AutoCloseable {
      * other's rows until they are renumbered. A running checkpoint stays with this store.
      */
     public RangeStore splitOff(long atId) {
+        RangeStore right = copyRightHalf(atId);
+        restrictInterval(new IdInterval(version.getInterval().firstId(), atId - 1));
+        return right;
+    }
+
+    /** Like {@link #splitOff}, but this range keeps all its IDs. */
+    public RangeStore copyRightHalf(long atId) {
         IdInterval interval = version.getInterval();
         if (!isChunkBound(atId) || atId <= interval.firstId() || atId > interval.lastId()) {
             throw new IllegalArgumentException("atId " + atId + " is not a chunk bound inside " + interval);
         }
         RangeStore right = new RangeStore(version.getContent().fork());
         right.restrictInterval(new IdInterval(atId, interval.lastId()));
-        restrictInterval(new IdInterval(interval.firstId(), atId - 1));
         return right;
     }
 

@@ -20,7 +20,11 @@ final class MetadataWriter {
     MetadataWriter(LocalReplica systemReplica, long term, Runnable onOutcome) {
         this.systemReplica = systemReplica;
         this.onOutcome = onOutcome;
-        lastSequence = term << Integer.SIZE;
+        // Earlier controllers wrote below the applied index.
+        lastSequence = term < TermVersions.MIN_LARGE_TERM
+                ? TermVersions.getFirstVersion(term)
+                : TermVersions.getFirstVersion(TermVersions.MIN_LARGE_TERM)
+                        + (systemReplica.getView().appliedIndex() << 24);
     }
 
     boolean isWriting() {

@@ -62,7 +62,7 @@ final class NodeTracker {
         this.transport = transport;
         this.directory = directory;
         startNanos = environment.loop().getNanoTime();
-        lastMemberVersion = term << Integer.SIZE;
+        lastMemberVersion = TermVersions.getFirstVersion(term);
         // New versions replace whatever the previous controller published after this node last heard from it.
         publishNodes(directory.getNodes());
     }

@@ -23,16 +23,30 @@ record LogSummary(
         LogPosition lastEntry,
         IdInterval interval,
         Configuration configuration,
-        List<TagStep> unappliedSteps) {
+        List<TagStep> unappliedSteps,
+        List<UncommittedSplit> uncommittedSplits) {
+
+    /** @param generation that of both halves */
+    record UncommittedSplit(LogPosition entry, long generation, IdInterval parentInterval, long atId) {}
 
     static LogSummary create(Replica replica) {
         ReadView view = replica.getView();
         RaftLog log = replica.getRaft().getLog();
         IdInterval interval = view.descriptor().interval();
         List<TagStep> steps = new ArrayList<>();
+        List<UncommittedSplit> splits = new ArrayList<>();
         for (long index = view.appliedIndex() + 1; index <= log.getLastIndex(); index++) {
             switch (RangeState.decodeCommand(log.getEntry(index))) {
-                case Command.Split(long atId) -> interval = new IdInterval(interval.firstId(), atId - 1);
+                case Command.Split(long atId) -> {
+                    if (index > replica.getRaft().getCommitIndex()) {
+                        splits.add(new UncommittedSplit(
+                                getPosition(log, index),
+                                log.getConfigurationAt(index).generation(),
+                                interval,
+                                atId));
+                    }
+                    interval = new IdInterval(interval.firstId(), atId - 1);
+                }
                 case Command.Reconcile reconcile
                 when !reconcile.lostSplits().isEmpty() ->
                     interval = new IdInterval(
@@ -50,7 +64,8 @@ record LogSummary(
                 getPosition(log, log.getLastIndex()),
                 interval,
                 log.getLatestConfiguration(),
-                steps);
+                steps,
+                splits);
     }
 
     static LogPosition getPosition(RaftLog log, long index) {
@@ -72,7 +87,12 @@ record LogSummary(
                 : Math.max(view.tagVersions().completedId(), ReconciliationKeys.readOperationId(view.metadata()));
     }
 
+    /** Returns whether {@code rangeId} is this range, or starts inside its bounds after the last entry. */
+    boolean coversRange(long rangeId) {
+        return new WaitingReplica(interval, replicaId, lastEntry).covers(rangeId);
+    }
+
     WaitingReplica toWaitingReplica() {
-        return new WaitingReplica(interval, replicaId, lastEntry);
+        return new WaitingReplica(view.descriptor().interval(), replicaId, lastEntry);
     }
 }

@@ -3,10 +3,12 @@ package io.orthant.server.replica;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.RecoveryGate;
+import io.orthant.raft.RecoveryGate.Damage;
 import io.orthant.raft.RecoveryGate.FirstEntry;
 import io.orthant.server.replica.Command.LostSplit;
 import io.orthant.server.replica.ReconciliationPlanner.Approval;
 import io.orthant.server.replica.ReconciliationPlanner.Refusal;
+import io.orthant.server.replica.ReconciliationPlanner.Truncation;
 import io.orthant.server.replica.RecoveryMessages.LogPosition;
 import io.orthant.server.replica.RecoveryMessages.RecoveryReply;
 import java.util.HashMap;
@@ -47,6 +49,8 @@ final class RangeReconciler {
         /** The operator has ended the wait for missing nodes, so the replies of the others suffice. */
         final boolean isTrusted;
 
+        final Damage damage;
+
         long requestTick;
         long nextSurveyTick;
         long approvalTick;
@@ -61,7 +65,8 @@ final class RangeReconciler {
         @Nullable
         FirstEntry firstEntry;
 
-        Wait(long startTick, boolean isTrusted) {
+        Wait(long startTick, boolean isTrusted, Damage damage) {
+            this.damage = damage;
             this.startTick = startTick;
             this.isTrusted = isTrusted;
         }
@@ -99,21 +104,31 @@ final class RangeReconciler {
             }
 
             @Override
+            public boolean isLogIncomplete() {
+                return replica.isPreSplit();
+            }
+
+            @Override
             public @Nullable FirstEntry requestFirstEntry() {
-                return requestApproval(replica, false);
+                return requestApproval(replica, false, new Damage(false, false));
+            }
+
+            @Override
+            public @Nullable FirstEntry requestFirstEntry(Damage damage) {
+                return requestApproval(replica, false, damage);
             }
 
             @Override
             public @Nullable FirstEntry requestFirstEntryAfterTrust() {
-                return requestApproval(replica, true);
+                return requestApproval(replica, true, Damage.NONE);
             }
         };
     }
 
-    private @Nullable FirstEntry requestApproval(Replica replica, boolean isTrusted) {
+    private @Nullable FirstEntry requestApproval(Replica replica, boolean isTrusted, Damage damage) {
         Wait wait = waits.get(replica);
-        if (wait == null || wait.isTrusted != isTrusted) {
-            wait = new Wait(tickCount, isTrusted);
+        if (wait == null || wait.isTrusted != isTrusted || !wait.damage.equals(damage)) {
+            wait = new Wait(tickCount, isTrusted, damage);
             waits.put(replica, wait);
         }
         wait.requestTick = tickCount;
@@ -197,10 +212,15 @@ final class RangeReconciler {
             if (!isComplete && !wait.isTrusted) {
                 return;
             }
-            switch (new ReconciliationPlanner(log, replies, operations, wait.isTrusted).createPlan(random)) {
+            switch (new ReconciliationPlanner(log, replies, operations, wait.isTrusted)
+                    .createPlan(wait.damage, random)) {
                 case Refusal(String cause) -> {
                     wait.cause = cause;
                     wait.nextSurveyTick = tickCount + Replica.TICKS_PER_SECOND;
+                }
+                case Truncation(long firstIndex) -> {
+                    replica.getRaft().discardUncommittedEntries(firstIndex);
+                    replica.scheduleFlush();
                 }
                 case Approval approval -> applyApproval(replica, wait, approval);
             }

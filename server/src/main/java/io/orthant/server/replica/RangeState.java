@@ -263,12 +263,13 @@ final class RangeState {
 
     private Result reconcile(Command.Reconcile command) {
         if (descriptor.interval().isEmpty()) {
-            metadata = ReconciliationKeys.adoptNewerMetadata(metadata, index, command);
+            metadata = ReconciliationKeys.adoptNewerMetadata(metadata, index, term, command);
             return DONE;
         }
         long operationId =
                 descriptor.interval().contains(0) ? registrar.skipIds(command.operationId()) : command.operationId();
         metadata = ReconciliationKeys.raiseOperationId(metadata, operationId);
+        metadata = ReconciliationKeys.setPreSplit(metadata, false);
         metadata = RestoreFence.fromMetadata(metadata).interruptLoading().mergeInto(metadata);
         if (command.acceptsDataLoss()) {
             stager.discardReplacements();
@@ -283,6 +284,16 @@ final class RangeState {
             }
         }
         return new Result.SplitOff(rightHalves);
+    }
+
+    /** Returns the IDs from {@code atId} on as a pre-split replica's state, and keeps them too. */
+    RangeState copyPreSplitHalf(long atId) {
+        IdInterval interval = new IdInterval(atId, descriptor.interval().lastId());
+        producers.markShared();
+        RangeState half = new RangeState(
+                createImage(new RangeDescriptor(interval, descriptor.configuration())), store.copyRightHalf(atId));
+        half.metadata = ReconciliationKeys.setPreSplit(half.metadata, true);
+        return half;
     }
 
     private RangeState split(long atId) {

@@ -79,11 +79,12 @@ final class RebootWaitMonitor {
         }
     }
 
-    /** A node on a stalled disk sends frames, but cannot store its vote. */
+    /** A node on a stalled disk sends frames, but cannot store its vote. The vote of one on an empty disk proves nothing. */
     private List<String> listMissingNodeIds(Replica replica) {
         RaftNode raft = replica.getRaft();
+        List<Member> lostVoters = raft.listLostVoters();
         List<Member> stalledVoters = raft.getLeaderId() == 0 && checkCounts.getOrDefault(replica, 0) > GRACE_CHECK_COUNT
-                ? raft.listVotersWithoutStoredVote()
+                ? (lostVoters.size() == 1 ? lostVoters : raft.listVotersWithoutStoredVote())
                 : List.of();
         return raft.getLog().getLatestConfiguration().members().stream()
                 .filter(member -> stalledVoters.contains(member) || isSilent(member.nodeId()))

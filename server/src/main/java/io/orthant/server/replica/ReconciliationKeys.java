@@ -8,6 +8,7 @@ import java.util.TreeMap;
 public final class ReconciliationKeys {
     private static final String VERSION_OFFSET = "recovery/version-offset";
     private static final String OPERATION_ID = "recovery/operation-id";
+    private static final String PRE_SPLIT = "recovery/pre-split";
 
     /** Covers versions that no node has reported, such as those in delayed messages. */
     private static final long VERSION_MARGIN = 1 << 20;
@@ -24,17 +25,30 @@ public final class ReconciliationKeys {
         return Long.parseLong(metadata.getOrDefault(OPERATION_ID, "0"));
     }
 
-    /** Returns the system range's metadata after {@code command}, which is its entry at {@code index}. */
-    static Map<String, String> adoptNewerMetadata(Map<String, String> metadata, long index, Command.Reconcile command) {
+    /** Returns the system range's metadata after {@code command}, which is its entry at {@code index} in {@code term}. */
+    static Map<String, String> adoptNewerMetadata(
+            Map<String, String> metadata, long index, long term, Command.Reconcile command) {
         long ownVersion = readMetadataVersion(metadata, index);
         Map<String, String> newest = command.metadataVersion() >= ownVersion ? command.metadata() : metadata;
-        long version =
-                Math.max(ownVersion, command.metadataVersion() + 1) + (command.acceptsDataLoss() ? VERSION_MARGIN : 0);
+        long version = Math.max(ownVersion, command.metadataVersion() + 1);
+        if (command.acceptsDataLoss()) {
+            // The term is above the RecoveryFloor.
+            version = Math.max(version + VERSION_MARGIN, term);
+        }
         return withValue(newest, VERSION_OFFSET, version - index);
     }
 
     static Map<String, String> raiseOperationId(Map<String, String> metadata, long operationId) {
         return withValue(metadata, OPERATION_ID, Math.max(operationId, readOperationId(metadata)));
+    }
+
+    /** See {@link PreSplitRetainer}. */
+    static boolean isPreSplit(Map<String, String> metadata) {
+        return metadata.containsKey(PRE_SPLIT);
+    }
+
+    static Map<String, String> setPreSplit(Map<String, String> metadata, boolean isPreSplit) {
+        return withValue(metadata, PRE_SPLIT, isPreSplit ? 1 : 0);
     }
 
     private static Map<String, String> withValue(Map<String, String> metadata, String key, long value) {

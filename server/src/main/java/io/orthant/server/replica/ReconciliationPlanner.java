@@ -3,12 +3,13 @@ package io.orthant.server.replica;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
+import io.orthant.raft.RecoveryGate.Damage;
 import io.orthant.server.replica.Command.LostSplit;
+import io.orthant.server.replica.LogSummary.UncommittedSplit;
 import io.orthant.server.replica.RecoveryMessages.DirectoryState;
 import io.orthant.server.replica.RecoveryMessages.HostedReplica;
 import io.orthant.server.replica.RecoveryMessages.KnownRange;
 import io.orthant.server.replica.RecoveryMessages.RecoveryReply;
-import io.orthant.server.replica.RecoveryMessages.WaitingReplica;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,13 +28,16 @@ final class ReconciliationPlanner {
 
     private static final int REPLICA_ID_MARGIN = 1 << 10;
 
-    /** Two recoveries from the same log must not issue the same operation IDs. */
-    private static final long MAX_OPERATION_ID_OFFSET = 1L << 32;
+    /** Two recoveries from the same log should not issue the same operation IDs, even if the clock is wrong. */
+    private static final long MAX_OPERATION_ID_OFFSET = 1L << 24;
 
     sealed interface Plan {}
 
     /** @param cause completes a sentence about the replicas of some ranges */
     record Refusal(String cause) implements Plan {}
+
+    /** The entries from {@code firstIndex} on were never committed, and must not be. */
+    record Truncation(long firstIndex) implements Plan {}
 
     /** @param knownTerm the leader's term must be higher */
     record Approval(@Nullable Configuration configuration, Command.Reconcile command, long knownTerm) implements Plan {}
@@ -60,16 +64,15 @@ final class ReconciliationPlanner {
         this.log = log;
         this.replies = replies;
         this.operations = operations;
-        WaitingReplica waiting = log.toWaitingReplica();
         for (RecoveryReply reply : replies.values()) {
             reply.directory().routes().stream()
-                    .filter(route -> waiting.covers(route.descriptor().getRangeId()))
+                    .filter(route -> log.coversRange(route.descriptor().getRangeId()))
                     .forEach(knownRanges::add);
             reply.replicas().stream()
-                    .filter(replica -> waiting.covers(getRangeId(replica)))
+                    .filter(replica -> log.coversRange(getRangeId(replica)))
                     .forEach(replicas::add);
             reply.tombstones().keySet().stream()
-                    .filter(waiting::covers)
+                    .filter(log::coversRange)
                     .forEach(rangeId -> addBound(rangeId << IdInterval.CHUNK_BITS));
             preservedRangeIds.addAll(reply.preservedRangeIds());
         }
@@ -90,7 +93,7 @@ final class ReconciliationPlanner {
         return parentGeneration - rightHalfGeneration > GENERATION_MARGIN / 2;
     }
 
-    Plan createPlan(RandomGenerator random) {
+    Plan createPlan(Damage damage, RandomGenerator random) {
         Configuration newest = findNewestConfiguration(log.getRangeId());
         if (isRemoved(log.configuration(), newest, log.replicaId())) {
             return new Refusal("were removed from their ranges, and wait to be deleted");
@@ -108,10 +111,23 @@ final class ReconciliationPlanner {
                     "wait for a majority of their nodes to answer, which nodes of an earlier release do not");
         }
         boolean acceptsDataLoss = isAcceptedBy(log.configuration()) || isAcceptedBy(newest);
-        String loss = findLoss(newest);
+        UncommittedSplit staleSplit = StaleSplitFinder.findStaleSplit(log, replies.values());
+        String loss = staleSplit == null ? findLoss(newest) : "entries";
+        if (ReconciliationKeys.isPreSplit(log.view().metadata())) {
+            loss = "entries";
+        }
         if (loss != null && !acceptsDataLoss) {
             return new Refusal("lack " + loss + " that other nodes know of, so they have lost acknowledged writes."
                     + " Restore a backup, or restart one of their nodes with --accept-data-loss");
+        }
+        if (damage.hasLostVoter() && !acceptsDataLoss) {
+            return new Refusal(
+                    "may lack acknowledged writes, because one of them lost its data, and another is a copy or"
+                            + " on a rebooted node. Restart one of their nodes with --accept-data-loss, which loses no"
+                            + " acknowledged write if the remaining disks are current");
+        }
+        if (staleSplit != null) {
+            return new Truncation(staleSplit.entry().index());
         }
         if (replicas.stream().anyMatch(this::isObsoleteRightHalf)) {
             return new Refusal("wait for the deletion of a removed replica inside their bounds");
@@ -119,11 +135,14 @@ final class ReconciliationPlanner {
         long knownTerm = knownRanges.stream().mapToLong(KnownRange::term).max().orElse(0);
         // A trusted disk is usually intact, so it keeps its staged replaces. For the system range, the flag only adds a
         // margin.
-        boolean assumesLoss = isTrusted ? loss != null || log.interval().isEmpty() : acceptsDataLoss;
+        boolean hasOperatorStep = acceptsDataLoss || isTrusted;
+        boolean assumesLoss = hasOperatorStep
+                && (!damage.isMinority() || loss != null || log.interval().isEmpty());
+        RecoveryFloor floor = hasOperatorStep ? RecoveryFloor.create(replies.values()) : RecoveryFloor.NONE;
         return new Approval(
-                acceptsDataLoss || isTrusted ? createConfiguration(newest) : null,
-                createCommand(assumesLoss, random),
-                knownTerm);
+                hasOperatorStep ? createConfiguration(newest, floor) : null,
+                createCommand(assumesLoss, floor, random),
+                Math.max(knownTerm, floor.getTerm()));
     }
 
     /** Returns whether {@code committed} is at least as new as {@code local}, and lacks the replica. */
@@ -185,7 +204,7 @@ final class ReconciliationPlanner {
                                 findNewestConfiguration(getRangeId(other)).hasRemoved(other.replicaId()));
     }
 
-    private Configuration createConfiguration(Configuration newest) {
+    private Configuration createConfiguration(Configuration newest, RecoveryFloor floor) {
         Configuration own = log.configuration();
         long generation = own.generation();
         int nextReplicaId = own.nextReplicaId();
@@ -199,13 +218,16 @@ final class ReconciliationPlanner {
                 .filter(member -> !isRemoved(own, newest, member.replicaId()) && !hasTombstone(member))
                 .toList();
         return new Configuration(
-                generation + GENERATION_MARGIN, members, Math.addExact(nextReplicaId, REPLICA_ID_MARGIN));
+                Math.max(generation + GENERATION_MARGIN, floor.getTerm()),
+                members,
+                Math.max(Math.addExact(nextReplicaId, REPLICA_ID_MARGIN), floor.getReplicaId()));
     }
 
-    private Command.Reconcile createCommand(boolean acceptsDataLoss, RandomGenerator random) {
+    private Command.Reconcile createCommand(boolean acceptsDataLoss, RecoveryFloor floor, RandomGenerator random) {
         long operationId = 0;
         if (log.isFirstRange()) {
-            operationId = operations.lastId() + random.nextLong(MAX_OPERATION_ID_OFFSET);
+            operationId =
+                    Math.max(operations.lastId() + random.nextLong(MAX_OPERATION_ID_OFFSET), floor.getOperationId());
         } else if (acceptsDataLoss && !log.interval().isEmpty()) {
             operationId = operations.lastId();
         }

@@ -13,7 +13,7 @@ public final class RecoveryMessages {
         }
     }
 
-    /** A replica that waits to lead. {@code interval} holds its bounds after {@code lastEntry}. */
+    /** A replica that waits to lead. {@code interval} holds its applied bounds. */
     public record WaitingReplica(IdInterval interval, int replicaId, LogPosition lastEntry) {
         long getRangeId() {
             return interval.isEmpty() ? RangeDescriptor.SYSTEM_RANGE_ID : RangeDescriptor.toRangeId(interval.firstId());
@@ -38,7 +38,7 @@ public final class RecoveryMessages {
     /** A committed descriptor, and the highest term that the sender knows of its range. */
     public record KnownRange(RangeDescriptor descriptor, long term) {}
 
-    public record HostedReplica(KnownRange range, int replicaId, LogPosition appliedEntry) {}
+    public record HostedReplica(KnownRange range, int replicaId, LogPosition appliedEntry, TermHistory terms) {}
 
     /** A node's directory. {@code metadata} is empty unless the request covers the system range. */
     public record DirectoryState(
@@ -53,6 +53,7 @@ public final class RecoveryMessages {
     public record RecoveryReply(
             long surveyId,
             boolean acceptsDataLoss,
+            long wallClockMillis,
             List<HostedReplica> replicas,
             Map<Long, Integer> tombstones,
             List<Long> preservedRangeIds,

@@ -157,7 +157,8 @@ final class RecoverySurveyor {
                 hosted.add(new HostedReplica(
                         new KnownRange(replica.getDescriptor(), raft.getTerm()),
                         raft.getReplicaId(),
-                        getAppliedEntry(replica)));
+                        getAppliedEntry(replica),
+                        TermHistory.collect(replica)));
             }
         }
         Map<Long, Integer> tombstones = host.getStore().copyTombstones();
@@ -165,6 +166,7 @@ final class RecoverySurveyor {
         return new RecoveryReply(
                 request.surveyId(),
                 acceptsDataLoss.getAsBoolean(),
+                environment.loop().getWallClockMillis(),
                 hosted,
                 tombstones,
                 tombstones.keySet().stream()

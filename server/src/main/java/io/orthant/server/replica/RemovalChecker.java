@@ -101,7 +101,8 @@ final class RemovalChecker {
                 && inquiry.descriptor().configuration().members().stream()
                         .map(Member::nodeId)
                         .allMatch(nodeId -> inquiry.unawareNodeIds().contains(nodeId)
-                                || directory.get().isNodeRemoved(nodeId))) {
+                                || directory.get().isNodeRemoved(nodeId))
+                && PreSplitRetainer.retainRightHalf(host, replica, inquiry.descriptor(), null)) {
             quarantineReplica(replica, inquiry.descriptor());
         }
     }
@@ -114,6 +115,9 @@ final class RemovalChecker {
         CommittedHistory history = removal.history();
         RaftNode raft = replica.getRaft();
         if (history == null || !history.terms().lacksEntry(getCommittedEntry(replica), history.lastEntry())) {
+            if (!PreSplitRetainer.retainRightHalf(host, replica, removal.descriptor(), history)) {
+                return;
+            }
             LOGGER.debug(
                     "Deleting the removed replica of range {}",
                     removal.descriptor().interval());

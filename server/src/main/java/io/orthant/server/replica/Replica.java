@@ -87,7 +87,7 @@ final class Replica implements LocalReplica {
     private boolean isFlushScheduled;
     private boolean isClosed;
 
-    /** Once false it stays so, since bounds only shrink and no snapshot creates a replica inside them. */
+    /** Bounds only shrink, and no snapshot creates a replica inside those of a replica that attests. */
     private boolean mayHaveStaleBounds = true;
 
     Replica(Host host, int replicaId, RangeState state, RaftLog log, HardState hardState) {
@@ -183,6 +183,16 @@ final class Replica implements LocalReplica {
         return mayHaveStaleBounds;
     }
 
+    /** Must precede the creation of a replica inside these bounds. */
+    void invalidateBounds() {
+        mayHaveStaleBounds = true;
+    }
+
+    /** See {@link PreSplitRetainer}. */
+    boolean isPreSplit() {
+        return ReconciliationKeys.isPreSplit(applier.getView().metadata());
+    }
+
     private LeaderTerm createTerm(Leader leader) {
         return new LeaderTerm(leader, raft, applier, this::scheduleFlush);
     }
@@ -228,7 +238,7 @@ final class Replica implements LocalReplica {
 
     @Override
     public @Nullable Attestation attest() {
-        if (isClosed || raft.isRecovering() || hasStaleBounds()) {
+        if (isClosed || raft.isRecovering() || isPreSplit() || hasStaleBounds()) {
             return null;
         }
         long index = raft.getAttestedIndex();

@@ -23,6 +23,7 @@ import io.orthant.server.replica.ReplicaMessages.CommittedHistory;
 import io.orthant.server.replica.ReplicaMessages.ConversionReport;
 import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.ReplicaMessages.PreSplitOffer;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.ReplicaMessages.RebootWaitReport;
 import io.orthant.server.replica.ReplicaMessages.RemovalQuery;
@@ -154,6 +155,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         registerHandler(RemovalQuery.class, removalChecker::handleQuery);
         registerHandler(RemovalUnknown.class, removalChecker::handleUnknownRemoval);
         registerHandler(SnapshotOffer.class, snapshotReceiver::handleOffer);
+        registerHandler(PreSplitOffer.class, (nodeId, offer) -> snapshotReceiver.handleOffer(nodeId, offer.offer()));
         registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
         registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
         registerHandler(StateDigestReport.class, (_, report) -> integrityChecker.handleReport(report));
@@ -242,7 +244,9 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public void deleteRemovedReplica(Replica replica, RangeDescriptor descriptor, boolean quarantinesFiles) {
-        getStore().recordSkippedSplit(replica.getRaft(), replica.getView(), descriptor);
+        if (!replica.isPreSplit()) {
+            getStore().recordSkippedSplit(replica.getRaft(), replica.getView(), descriptor);
+        }
         deleteReplica(replica, false, quarantinesFiles);
     }
 
@@ -319,8 +323,11 @@ public final class ReplicaHost implements ReplicaRegistry {
             return;
         }
         RaftNode parentRaft = parent.getRaft();
-        Replica replica =
-                createReplica(parentRaft.getReplicaId(), state, image.term(), parentRaft.getStateLossAt(splitIndex));
+        // A split from before the operator's step may have a lost history of its right half, which skipped terms
+        // reconcile too.
+        boolean hasSkippedTerms = parentRaft.getTerm() - image.term() >= RaftNode.MIN_SKIPPED_TERM_COUNT;
+        long term = hasSkippedTerms ? parentRaft.getTerm() : image.term();
+        Replica replica = createReplica(parentRaft.getReplicaId(), state, term, parentRaft.getStateLossAt(splitIndex));
         parent.getPersistence().addRightHalf(replica.getPersistence());
         checkpointer.requestCheckpoint(replica);
         if (parent.isLeader()) {
@@ -553,9 +560,10 @@ public final class ReplicaHost implements ReplicaRegistry {
             return;
         }
         // The right half of a split that this node has yet to apply needs no snapshot.
-        boolean isSplitPending = replica == null
-                && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
-                && findReplicaContaining(rangeId << IdInterval.CHUNK_BITS) != null;
+        Replica parent = replica == null && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
+                ? findReplicaContaining(rangeId << IdInterval.CHUNK_BITS)
+                : null;
+        boolean isSplitPending = parent != null && !parent.isPreSplit();
         if (getStore().isRemoved(rangeId, envelope.recipientId())) {
             if (envelope.message() instanceof RaftMessage.VoteRequest) {
                 transport.send(

@@ -14,6 +14,7 @@ public final class ReplicaMessages {
             ReplicaMissing.class,
             ReplicaRemoved.class,
             SnapshotOffer.class,
+            PreSplitOffer.class,
             ChunkRequest.class,
             ChunkResponse.class,
             StateDigestReport.class,
@@ -62,6 +63,9 @@ public final class ReplicaMessages {
 
     /** The recipient may fetch the files of {@code image}. */
     public record SnapshotOffer(int recipientId, long senderTerm, RangeImage image) {}
+
+    /** The offer of a pre-split replica. An earlier release would take it for a complete one, and skips this type. */
+    public record PreSplitOffer(SnapshotOffer offer) {}
 
     public record ChunkRequest(long transferId, String fileName, long offset) {}
 

@@ -5,6 +5,7 @@ import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.replica.RecoveryMessages.LogPosition;
+import io.orthant.server.replica.ReplicaMessages.CommittedHistory;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,17 +31,31 @@ final class SnapshotInstaller {
                 || host.getStore().isPreserved(descriptor.getRangeId())) {
             return false;
         }
+        if ((replica == null || replica.isPreSplit()) && hasUnsplitParent(descriptor)) {
+            return false;
+        }
         if (replica == null) {
-            return host.getReplicas().stream()
-                    .noneMatch(other -> other.getRangeId() < descriptor.getRangeId()
-                            && other.getDescriptor().interval().overlaps(descriptor.interval()));
+            return true;
         }
         replica.scheduleFlush();
         return replica.getRaft().getReplicaId() == offer.recipientId()
                 && replica.getPersistence().isDurable()
                 && !replica.hasUnfinishedSplit()
                 && !checkForDivergence(replica, offer)
-                && replica.getRaft().offerSnapshot(offer.senderTerm(), image.index(), image.term());
+                && replica.getRaft().offerSnapshot(offer.senderTerm(), image.index(), image.term())
+                && PreSplitRetainer.retainRightHalf(
+                        host,
+                        replica,
+                        descriptor,
+                        new CommittedHistory(
+                                TermHistory.readFrom(image), new LogPosition(image.term(), image.index())));
+    }
+
+    private boolean hasUnsplitParent(RangeDescriptor descriptor) {
+        return host.getReplicas().stream()
+                .anyMatch(other -> other.getRangeId() < descriptor.getRangeId()
+                        && !other.isPreSplit()
+                        && other.getDescriptor().interval().overlaps(descriptor.interval()));
     }
 
     /** Returns whether the snapshot would overwrite committed entries that it lacks. That stops the range, unless the offer is stale. */
@@ -79,7 +94,12 @@ final class SnapshotInstaller {
         existing.getApplier().runExclusively(_ -> {
             boolean isNeeded = needsSnapshot(offer) && !existing.isClosed();
             if (isNeeded) {
-                host.getStore().recordSkippedSplit(existing.getRaft(), existing.getView(), descriptor);
+                if (existing.isPreSplit()) {
+                    // Its parent has recorded the proof, and it has the same grade.
+                    host.getStore().takeSkippedSplit(descriptor, offer.recipientId());
+                } else {
+                    host.getStore().recordSkippedSplit(existing.getRaft(), existing.getView(), descriptor);
+                }
                 existing.getRaft().restoreSnapshot(image.index(), image.term(), descriptor.configuration());
                 existing.getApplier().replaceState(state);
                 existing.getPersistence().writeImage(image, files);

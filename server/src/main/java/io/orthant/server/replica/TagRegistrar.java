@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of the first range's state machine that orders and decides the operations on whole tags. */
 final class TagRegistrar {
     /** Covers the IDs that a lost history has issued, and that no range has seen yet. */
-    private static final long SKIPPED_ID_COUNT = 1L << 32;
+    private static final long SKIPPED_ID_COUNT = 1L << 24;
 
     private final ProducerTable producers;
     private TagOperationRegistry registry;

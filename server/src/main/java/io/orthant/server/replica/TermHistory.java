@@ -100,6 +100,19 @@ public record TermHistory(List<TermChange> changes) {
                                 || areIncompatible(entry, change.index() - 1, change.previousTerm()));
     }
 
+    /** Returns the last index of {@code log} that this history, which ends at {@code lastEntry}, certainly contains; 0 if none. */
+    long findLastSharedIndex(RaftLog log, LogPosition lastEntry) {
+        List<LogPosition> termEnds = new ArrayList<>(List.of(lastEntry));
+        changes.forEach(change -> termEnds.add(new LogPosition(change.previousTerm(), change.index() - 1)));
+        // One leader wrote all entries of a term, so a later one implies the earlier ones.
+        return termEnds.stream()
+                .map(end -> new LogPosition(end.term(), Math.min(end.index(), log.getLastIndex())))
+                .filter(entry -> log.hasEntry(entry.index(), entry.term()))
+                .mapToLong(LogPosition::index)
+                .max()
+                .orElse(0);
+    }
+
     /** Terms never fall within one log. */
     private static boolean areIncompatible(LogPosition entry, long index, long term) {
         return (index <= entry.index() && term > entry.term()) || (index >= entry.index() && term < entry.term());

@@ -131,7 +131,7 @@ abstract class ReplicaHostFixture {
         SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
         addUsers(0, 20);
         simulation.runFor(Duration.ofSeconds(10));
-        stopNode("n1");
+        killNode("n1");
         startNode("n3");
         return oldDisk;
     }

@@ -111,6 +111,10 @@ class ReplicaHostTest extends ReplicaHostFixture {
         simulation.runFor(Duration.ofSeconds(3));
         restoreNode("n3", machines.get("n3").getDisk().copyImage(), false);
         startNode("n2");
+        // The option lets a copy continue beside one loss. Two losses would need it on their own nodes.
+        acceptsDataLoss = true;
+        killNode("n1");
+        startNode("n1");
         awaitCount(0, 3000, "n1", "n2", "n3");
         awaitCount(1, 10, "n1", "n2", "n3");
     }
@@ -133,16 +137,16 @@ class ReplicaHostTest extends ReplicaHostFixture {
         simulation.runFor(Duration.ofSeconds(1));
         startNode("n3");
         addUsers(2, 5);
-        stopNode("n1");
+        killNode("n1");
         ReplicaHost host = hosts.get("n3");
-        assertThat(host.findReplica(1)).isNull();
+        assertThat(host.findReplica(1).isPreSplit()).isTrue();
         assertThat(parent.getRaft().getCommitIndex()).isEqualTo(splitIndex - 1);
         if (losesRightHalf) {
             host.discardReplica(host.findReplica(2), "injected by the test");
         }
 
         simulation.getNetwork().setRewriter(null);
-        simulation.waitUntil(() -> host.findReplica(1) != null, TIMEOUT);
+        simulation.waitUntil(() -> !host.findReplica(1).isPreSplit(), TIMEOUT);
         Replica installed = host.findReplica(1);
         assertThat(installed.getDescriptor().interval().lastId()).isEqualTo(Long.MAX_VALUE);
         // With n2, an attestation before the split would prove a count without the users of range 2.
@@ -179,7 +183,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         SimulatedDisk.Image oldDisk = machines.get("n2").getDisk().copyImage();
         addUsers(0, 20);
         stopNode("n2");
-        stopNode("n3");
+        killNode("n3");
         machines.get("n2").getDisk().restoreImage(oldDisk, true);
         startNode("n2");
         simulation.runFor(Duration.ofSeconds(10));
@@ -198,7 +202,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         // Only n1 and n2 get the last write.
         simulation.getNetwork().cutLink("n1", "n3");
         assertThat(addUser(0, 20)).isEqualTo(Outcome.DONE);
-        stopNode("n1");
+        killNode("n1");
         restoreNode("n2", oldDisk, true);
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(hosts.get("n3").findReplica(0).getLeaderNodeId()).isNull();
@@ -215,7 +219,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
         // Only n1 and n2 get the write, and n3 does not learn the position of n2.
         simulation.getNetwork().isolateNode("n3");
         assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
-        stopNode("n1");
+        killNode("n1");
         machines.get("n2").cutPower();
         editNewestLogFile("n2", content -> overwriteEnd(content, fillByte));
         if (!keepsMarker) {

@@ -1,6 +1,7 @@
 package io.orthant.server.replica;
 
 import io.orthant.raft.Configuration;
+import io.orthant.raft.StateLoss;
 
 /** Shows the simulator's checks what a replica has logged but not yet applied. */
 public final class ReplicaLogs {
@@ -9,5 +10,10 @@ public final class ReplicaLogs {
     /** Returns the configuration that decides the replica's quorums, which may be uncommitted. */
     public static Configuration getLatestConfiguration(LocalReplica replica) {
         return ((Replica) replica).getRaft().getLog().getLatestConfiguration();
+    }
+
+    /** Returns the evidence from which the replica is recovering, or {@code NONE}. */
+    public static StateLoss getStateLoss(LocalReplica replica) {
+        return ((Replica) replica).getRaft().getStateLossAt(Long.MAX_VALUE);
     }
 }

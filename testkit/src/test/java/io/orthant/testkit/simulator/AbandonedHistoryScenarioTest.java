@@ -13,20 +13,27 @@ import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.ReconciliationKeys;
+import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator ends the wait after a reboot although the disk of n2 was rolled back. Later n1 returns with the lost entries. */
 class AbandonedHistoryScenarioTest {
@@ -69,6 +76,59 @@ class AbandonedHistoryScenarioTest {
         waitUntilRecovered();
         MEMBER_NODE_IDS.forEach(
                 nodeId -> assertThat(awaitResult(listUsers(nodeId))).containsExactly(2, RIGHT_ID + 2));
+    }
+
+    /** The snapshot precedes the first step, so only the stopped n1 knows of it. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 86_400_000, -86_400_000})
+    void secondStepExceedsAllValuesOfTheFirst(long skewMillis) {
+        cluster.getNode("n1").getMachine().shiftWallClock(skewMillis);
+        cluster.getNode("n3").getMachine().shiftWallClock(-skewMillis);
+        addUsers(1, RIGHT_ID + 1);
+        Map<String, Long> firstValues = new HashMap<>();
+        rollBackSecondNode(() -> {
+            cluster.getNode("n2").getMachine().cutPower();
+            cluster.getNode("n2").restart(true);
+            simulation.runFor(Duration.ofSeconds(12));
+            splitRange(RIGHT_RANGE_ID);
+            IntStream.range(0, 20).forEach(index -> putMetadata("lost-" + index));
+            firstValues.putAll(collectMonotonicValues());
+        });
+        acceptRollback();
+        collectMonotonicValues()
+                .forEach((name, value) -> assertThat(value).as(name).isGreaterThan(firstValues.get(name)));
+        awaitResult(getCore("n2").getWrites().deleteUsers(IdSet.of(1, RIGHT_ID + 1), OPTIONS));
+        addUsers(2, RIGHT_ID + 2);
+        putMetadata("later");
+
+        cluster.getNode("n1").start();
+        simulation.runFor(Duration.ofSeconds(10));
+        restartMembersWithOption();
+        waitUntilRecovered();
+        for (String nodeId : MEMBER_NODE_IDS) {
+            assertThat(awaitResult(listUsers(nodeId))).containsExactly(2, RIGHT_ID + 2);
+            assertThat(getCore(nodeId).getView().getMetadata()).containsEntry("key", "later");
+        }
+        putMetadata("last");
+        assertThat(cluster.findLeader(RangeDescriptor.SYSTEM_RANGE_ID)
+                        .findCore()
+                        .getView()
+                        .getMetadata())
+                .containsEntry("key", "last");
+    }
+
+    private Map<String, Long> collectMonotonicValues() {
+        LocalReplica replica = cluster.getNode("n2").findReplica(0);
+        ReadView system = cluster.getNode("n2")
+                .findReplica(RangeDescriptor.SYSTEM_RANGE_ID)
+                .getView();
+        return Map.of(
+                "generation", replica.getDescriptor().getGeneration(),
+                "term", replica.getStatus().term(),
+                "next replica ID",
+                        (long) replica.getDescriptor().configuration().nextReplicaId(),
+                "operation ID", replica.getView().tagRegistry().lastId(),
+                "metadata version", ReconciliationKeys.readMetadataVersion(system.metadata(), system.appliedIndex()));
     }
 
     @Test
@@ -170,6 +230,60 @@ class AbandonedHistoryScenarioTest {
         assertThat(awaitResult(listUsers("n3"))).containsExactly(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void operatorsStepKeepsARunningReplaceBesideOneLostDisk(String nodeId) {
+        TagReplacement replacement =
+                awaitResult(getCore("n3").getTagOperations().beginReplacement(TagSet.ofName("a"), OPTIONS));
+        awaitResult(replacement.addMembers(createAddition(2)));
+        List.of("n1", "n2").forEach(id -> cluster.getNode(id).getMachine().cutPower());
+        getDisk("n1").deleteAllFiles();
+        cluster.getNode(nodeId).restart(true);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        waitUntilRecovered();
+
+        awaitResult(replacement.commit());
+        assertThat(awaitResult(listUsers("n2"))).containsExactly(2);
+    }
+
+    /** The right half appears on n2 only after the operator's step, while n1 has a lost history of it. */
+    @Test
+    void rightHalfOfASplitThatCommitsAfterTheStepIsReconciledToo() {
+        simulation.runFor(Duration.ofSeconds(3));
+        cluster.findLeader(0).findReplica(0).transferLeadership("n1");
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.getNode("n3").getMachine().killProcess();
+        simulation.runFor(Duration.ofSeconds(3));
+        // The split reaches n2 before the fsync of n1, so n2 cannot infer its commit.
+        getDisk("n1").setSyncLatencyNanos(Duration.ofMillis(600).toNanos());
+        cluster.getNode("n1").findReplica(0).proposeSplit(RIGHT_ID, _ -> {});
+        LocalReplica parent = cluster.getNode("n2").findReplica(0);
+        simulation.waitUntil(
+                () -> !ReplicaLogs.getLatestConfiguration(parent)
+                        .equals(parent.getDescriptor().configuration()),
+                TIMEOUT);
+        simulation.runFor(Duration.ofMillis(10));
+        assertThat(cluster.getNode("n2").findReplica(RIGHT_RANGE_ID)).isNull();
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        getDisk("n1").clearFaults();
+        addUsers(RIGHT_ID + 1);
+        simulation.runFor(Duration.ofSeconds(2));
+        long lostTerm =
+                cluster.getNode("n1").findReplica(RIGHT_RANGE_ID).getStatus().term();
+        cluster.getNode("n1").getMachine().killProcess();
+        cluster.getNode("n2").getMachine().cutPower();
+        getDisk("n2").restoreImage(oldDisk, true);
+        cluster.clearReplicaHistory();
+        acceptRollback();
+        addUsers(RIGHT_ID + 2);
+        assertThat(cluster.getNode("n2").findReplica(RIGHT_RANGE_ID).getStatus().term())
+                .isGreaterThan(lostTerm + 1000);
+
+        restartMembersWithOption();
+        waitUntilRecovered();
+        assertThat(awaitResult(listUsers("n1"))).containsExactly(RIGHT_ID + 2);
+    }
+
     @Test
     void operatorsStepKeepsARunningReplaceIfTheDisksAreIntact() {
         addUsers(1);
@@ -184,14 +298,31 @@ class AbandonedHistoryScenarioTest {
         assertThat(awaitResult(listUsers("n2"))).containsExactly(2);
     }
 
-    @Test
-    @ExpectedToFail(value = "it equals a power loss with one lost disk", withExceptions = AssertionError.class)
-    void emptyDiskDoesNotConfirmARolledBackOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyDiskDoesNotConfirmARolledBackOne(boolean keepsFileIdentity) {
         rollBackSecondNode(() -> addUsers(1));
+        getDisk("n2").restoreImage(getDisk("n2").copyImage(), keepsFileIdentity);
         getDisk("n1").deleteAllFiles();
         cluster.getNodes().forEach(SimulatedNode::start);
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(cluster.findLeader(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void operatorsStepLosesNothingAfterAPowerLossWithOneLostDisk(String nodeId) {
+        cluster.getNode("n3").getMachine().cutPower();
+        addUsers(1);
+        cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        getDisk("n1").deleteAllFiles();
+        cluster.getNodes().forEach(SimulatedNode::start);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getNode("n3").describeRebootWait()).contains("wait for nodes [n1]", "--accept-data-loss");
+
+        cluster.getNode(nodeId).restart(true);
+        waitUntilRecovered();
+        assertThat(awaitResult(listUsers("n3"))).containsExactly(1);
     }
 
     /** Leaves all nodes stopped, and only n1 with the effects of {@code lostRequests}. */

@@ -8,7 +8,6 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.api.CountResponse;
-import io.orthant.raft.Configuration;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
@@ -20,13 +19,9 @@ import io.orthant.testkit.simulator.StateLossInjector.Loss;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -71,7 +66,11 @@ final class DataLossRun {
     /** {@code clients} must not have written yet. */
     void checkRecoveries(CheckedCluster clients) {
         for (int round = random.nextInt(1, 3); round > 0; round--) {
-            checkRecovery(clients);
+            if (random.nextBoolean()) {
+                checkRecovery(clients);
+            } else {
+                checkRollback(clients);
+            }
         }
         deleteUsers();
         String value = "after " + ++lastSequence;
@@ -98,12 +97,6 @@ final class DataLossRun {
                 lostNodes.stream().map(StateLossInjector::new).toList();
         simulation.getNetwork().isolateNode(survivors.getFirst().getNodeId());
         runForUpTo(4000);
-        if (!hasLogOfEveryRange(survivors)) {
-            statistics.incrementCounter("data losses postponed for a range without a third log");
-            simulation.getNetwork().healLinks();
-            cluster.waitUntilNoDefect(
-                    () -> hasLogOfEveryRange(survivors) ? null : "a range stays without a third log", RECOVERY_TIMEOUT);
-        }
 
         long[] minMarkerCounts = countMarkers(survivors);
         simulation.trace(() -> "loss of the disks of " + lostNodes + " while " + survivors.getFirst() + " lags");
@@ -137,31 +130,14 @@ final class DataLossRun {
         cluster.waitUntilRecovered();
     }
 
-    /**
-     * A range that a lagging node has never held, because it missed the split, can lose all its logs with two disks. Only a backup
-     * helps then. The unsplit parent counts only if it is the newest replica of its own range; otherwise it is soon replaced.
-     */
-    private boolean hasLogOfEveryRange(List<SimulatedNode> nodes) {
-        Map<Long, RangeDescriptor> descriptors = cluster.collectDescriptors();
-        NavigableMap<Long, RangeDescriptor> remaining = new TreeMap<>();
-        for (SimulatedNode node : nodes) {
-            for (LocalReplica replica : node.getReplicas()) {
-                RangeDescriptor descriptor = replica.getDescriptor();
-                Configuration newest = descriptors.get(descriptor.getRangeId()).configuration();
-                if (!newest.hasRemoved(
-                        descriptor.configuration().findMember(node.getNodeId()).replicaId())) {
-                    remaining.merge(
-                            descriptor.getRangeId(),
-                            descriptor,
-                            BinaryOperator.maxBy(Comparator.comparingLong(RangeDescriptor::getGeneration)));
-                }
-            }
-        }
-        return descriptors.values().stream()
-                .allMatch(range -> remaining.containsKey(range.getRangeId())
-                        || remaining.values().stream()
-                                .anyMatch(parent -> parent.getRangeId() < range.getRangeId()
-                                        && parent.interval().overlaps(range.interval())));
+    private void checkRollback(CheckedCluster clients) {
+        ClientScheduler scheduler = startClients();
+        Workload operator = new Workload(cluster, clients.getReader(), List.of(), 1, statistics, () -> {});
+        operator.startOperator();
+        new RollbackRun(cluster, faults, statistics).checkRollback(() -> {
+            scheduler.stop();
+            operator.stop();
+        });
     }
 
     private static void copyDisk(SimulatedNode node) {

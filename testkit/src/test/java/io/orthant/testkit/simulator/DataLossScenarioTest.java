@@ -37,7 +37,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range continues from an older log than other nodes know. All writes after that must take effect. */
 class DataLossScenarioTest {
@@ -118,7 +117,6 @@ class DataLossScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = Violation.class)
     void rightHalfOfAMissedSplitRecoversAfterTheLeftHalfMoved() {
         addUsers("a", 1, RIGHT_ID);
         stopNode("n3");
@@ -128,6 +126,46 @@ class DataLossScenarioTest {
         acceptLoss("n1", "n2");
 
         assertThat(listUsers("a")).containsExactly(1, 2, RIGHT_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n3"})
+    void rightHalfOfAMissedSplitOutlastsItsParentAndAPowerLoss(String replacedNodeId) {
+        addUsers("a", 1, RIGHT_ID, 2 * RIGHT_ID);
+        scenario.runForMillis(500);
+        stopNode("n3");
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.splitRange(2 * RIGHT_RANGE_ID);
+        scenario.moveReplica(0, replacedNodeId, "n4");
+        scenario.moveReplica(0, "n2", "n5");
+        List.of("n1", "n2").forEach(this::stopNode);
+        scenario.getNode("n3").start();
+        scenario.runForMillis(10_000);
+        assertThat(scenario.getNode("n3").findReplica(RIGHT_RANGE_ID).attest()).isNull();
+        scenario.getNode("n3").getMachine().cutPower();
+        acceptLoss("n1", "n2");
+
+        addUsers("a", 2 * RIGHT_ID + 1);
+        assertThat(listUsers("a")).containsExactly(1, RIGHT_ID, 2 * RIGHT_ID, 2 * RIGHT_ID + 1);
+    }
+
+    /** The real split is at another ID, or is another entry for the same one. */
+    @ParameterizedTest
+    @ValueSource(longs = {RIGHT_RANGE_ID + 1, RIGHT_RANGE_ID})
+    void recoveryDoesNotCommitASplitThatWasOverwritten(long staleRangeId) {
+        long userId = 2 * RIGHT_ID;
+        scenario.simulation.getNetwork().isolateNode("n1");
+        scenario.getNode("n1").findReplica(0).proposeSplit(staleRangeId << IdInterval.CHUNK_BITS, _ -> {});
+        scenario.runForMillis(3000);
+        scenario.splitRange(RIGHT_RANGE_ID);
+        awaitResult(scenario.getEndpoint().findCore().getWrites().update(createAddition("a", userId), OPTIONS));
+        scenario.moveReplica(0, "n3", "n4");
+        scenario.runForMillis(2000);
+        List.of("n2", "n4").forEach(this::stopNode);
+        scenario.simulation.getNetwork().healLinks();
+        acceptLoss("n2", "n4");
+
+        assertThat(listUsers("a")).containsExactly(userId);
     }
 
     @Test

@@ -1,6 +1,9 @@
 package io.orthant.testkit.simulator;
 
+import io.orthant.raft.StateLoss;
 import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
@@ -21,6 +24,9 @@ final class SeedRun {
 
     /** 20 Mbit/s, the slowest link that a node is designed for. */
     private static final long SLOW_LINK_BYTES_PER_SECOND = 2_500_000;
+
+    /** A range that can recover by itself has done so by then. */
+    private static final long REBOOT_WAIT_NANOS = 8_000_000_000L;
 
     private final RunStatistics statistics;
     private final long maxLatencyNanos;
@@ -224,9 +230,47 @@ final class SeedRun {
         faults.start();
         runForUpTo(5);
         simulation.getNetwork().healLinks();
+        faults.stop();
+        workload.setOperatorSuspended(true);
+        endRebootWait(target);
         // Another loss is covered only after this one is repaired.
         recoverUnderLoad(faults, workload);
         faults.start();
+    }
+
+    /**
+     * A lost replica cannot confirm a rebooted one, so their range waits for the operator. The other disks are current, and the
+     * model goes on to check that the step loses no write.
+     */
+    private void endRebootWait(SimulatedNode lostNode) {
+        long deadlineNanos = simulation.getNanoTime() + REBOOT_WAIT_NANOS;
+        cluster.waitUntilNoDefect(
+                () -> simulation.getNanoTime() < deadlineNanos
+                                || listWaitingNodes(lostNode).isEmpty()
+                        ? cluster.findDefect()
+                        : null,
+                Duration.ofSeconds(90));
+        List<SimulatedNode> restartedNodes = listWaitingNodes(lostNode);
+        if (!restartedNodes.isEmpty()) {
+            tracePhase("operator's step on " + restartedNodes);
+            statistics.incrementCounter("reboot waits that the operator ended");
+            restartedNodes.forEach(node -> node.restart(true));
+            cluster.waitUntilRecovered();
+            restartedNodes.forEach(node -> node.restart(false));
+        }
+    }
+
+    /** Returns the nodes with an unverified replica of a range whose replica on {@code lostNode} has certainly lost state. */
+    private List<SimulatedNode> listWaitingNodes(SimulatedNode lostNode) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.getReplicas().stream().anyMatch(replica -> {
+                    LocalReplica lost =
+                            lostNode.findReplica(replica.getDescriptor().getRangeId());
+                    return lost != null
+                            && ReplicaLogs.getStateLoss(lost) == StateLoss.CERTAIN
+                            && ReplicaLogs.getStateLoss(replica) == StateLoss.UNVERIFIED;
+                }))
+                .toList();
     }
 
     private void recoverUnderLoad(FaultInjector faults, Workload workload) {

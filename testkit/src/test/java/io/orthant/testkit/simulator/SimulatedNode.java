@@ -101,6 +101,14 @@ final class SimulatedNode {
         start();
     }
 
+    /** Returns what this node adds to the error of an unavailable range after a reboot; empty if no replica waits. */
+    String describeRebootWait() {
+        OrthantException error = new OrthantException(ErrorCode.RANGE_UNAVAILABLE, "");
+        return findCore() == null
+                ? ""
+                : core.getRebootWaitNotices().explainError(error).getDetail();
+    }
+
     void pause() {
         if (isRunning()) {
             machine.findProcess().pause();
