@@ -1,12 +1,33 @@
-# Counts and exports can fail beside healthy saves (open)
+# Counts and exports failed beside healthy saves
 
 Found by the developers' own tests; see [tag-versions-in-reads.md](tag-versions-in-reads.md).
 
-A count fails with `tag_incomplete` if each of its attempts meets another save of its tag. An export by parts fails if its tag is saved between two parts. Neither gives a wrong answer.
+A count failed with `tag_incomplete` if each of its attempts met another save of its tag. An export by parts failed if its tag was saved between two parts. Neither gave a wrong answer.
 
-**Cause.** A range keeps no copy of a tag that a save has replaced, so a read can only move on to a newer version.
+**Cause.** A range kept no copy of a tag that a save had replaced, so a read could only move on to a newer version.
 
-**Options, neither built.** A read could take the tags' locks after a few attempts. Then a token with the role `count` writes to the log and delays saves, and an export would lock for as long as its client reads.
-Keeping replaced copies for a time avoids that, but they must follow later updates and deletions, and need a memory budget.
+**Fix.** A read asks all nodes to keep versions of its tags: an export with its plan, and a query after its second failed attempt, or after a slow first one.
+Before each switch of those tags, `ReplacedVersions` then forks the range's version with only these tags. The next attempt, or a part, names the operations that the read has found in any range.
+A range that has gone further answers from the fork before its first further switch.
 
-**Tests,** expected to fail: `TagVersionsInReadsTest.aCountOverASlowLinkSucceedsBesideSaves` and `anExportByPartsOutlastsASave`.
+That fork need not follow later updates, which I had assumed. The earlier read took a fresh version of every range, and did not find that switch. So the fork is later in the log
+than a version that had every update acknowledged before the query began. The coordinator's comparison of digests is unchanged, so a missing or unsuitable fork causes a retry or an error, never a mixed answer.
+A fork is used only if it has resolved every operation that the read names. Otherwise one that an older plan had kept could pass as current, since a digest lists only the last operation on a tag.
+
+**Rejected.**
+- Taking the tags' locks. A token with the role `count` would write to the log and delay saves.
+- Keeping the whole version at every switch. Updates copy what a version holds, so each save would double a range's memory.
+- Keeping only the replaced tag. It would have to follow updates to stay consistent with the other tags.
+- Pinning at the plan. A part may be evaluated by another replica, and most exports meet no save.
+
+**Bounds.** Forks are charged their full size, although they share blocks, up to an eighth of the heap's size. They end with their reader, after 10 minutes, with their replica, or when native memory is exhausted.
+
+**Cost.** Two small messages to every node for each export plan and each such query, and one every 15 s while parts are fetched. That was not measured on a large cluster.
+A part that used to get 409 now has the state just before the save, including users who were deleted since, as a single stream does.
+The wire has two new messages and two optional fields. A node of commit 69a9d54 ignores them, and its ranges behave as before.
+
+**What remains.** The old behavior returns beyond the bounds, for expressions above 8,192 characters or of all tags, on a replica that was created or restarted after the plan,
+and if operations on two of a read's tags switch in different orders in different ranges.
+
+**Tests.** In `TagVersionsInReadsTest`, `aCountOverASlowLinkSucceedsBesideSaves` and `anExportByPartsOutlastsASave` failed before the fix. Others there cover freshness, expiry and the bound on memory.
+Four existing tests expected an error after a save. They now get it from a long expression or after the expiry.
