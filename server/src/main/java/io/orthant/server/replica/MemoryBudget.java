@@ -88,6 +88,11 @@ final class MemoryBudget {
         this.stalledBytes = stalledBytes;
     }
 
+    /** Returns whether so much memory waits in ranges without commits that only ranges with commits may add to it. */
+    boolean exceedsStalledLimit() {
+        return stalledBytes > heapBytes / 32;
+    }
+
     boolean isDiskLow() {
         return freeDiskBytes < getLowDiskBytes();
     }
@@ -132,9 +137,9 @@ final class MemoryBudget {
         });
     }
 
-    /** Reserves for an entry that this node proposes. */
+    /** Reserves for an entry that this node proposes. Stalled entries cannot take the memory that bulk entries leave to small ones. */
     boolean tryReserve(long byteCount, boolean isBulk) {
-        return tryReserve(byteCount, isBulk, usedBytes);
+        return tryReserve(byteCount, isBulk, usedBytes - (isBulk ? 0 : Math.min(stalledBytes, heapBytes / 8)));
     }
 
     /**

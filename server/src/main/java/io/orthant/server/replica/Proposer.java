@@ -27,6 +27,9 @@ final class Proposer {
     /** A longer step means that the node was paused or without a quorum, or that its monotonic clock jumped. It counts as 0. */
     private static final long MAX_CLOCK_STEP_MILLIS = 2 * TimeUnit.NANOSECONDS.toMillis(CLOCK_PERIOD_NANOS);
 
+    /** A commit shows for this long that the range can commit. It is above the longest backoff of a refused write. */
+    private static final long RECENT_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final class Proposal {
         final long index;
         final WriteCallback callback;
@@ -62,6 +65,7 @@ final class Proposer {
     private final RowLimit rowLimit;
     private long clockNanos;
     private long lastSaveIndex;
+    private long recentCommitEndNanos;
 
     Proposer(EventLoop loop, MemoryBudget memory, LeaderTerm term) {
         this.loop = loop;
@@ -71,6 +75,7 @@ final class Proposer {
         inheritedIndex = term.raft().getLog().getLastIndex();
         rowLimit = new RowLimit(inheritedIndex);
         clockNanos = loop.getNanoTime();
+        recentCommitEndNanos = clockNanos;
     }
 
     Leader getLeader() {
@@ -205,6 +210,7 @@ final class Proposer {
     void recordCommit(long commitIndex) {
         while (!uncommitted.isEmpty() && uncommitted.element().index <= commitIndex) {
             uncommitted.remove().callback.getTrace().endStage(Stage.REPLICATION, loop.getNanoTime());
+            recentCommitEndNanos = loop.getNanoTime() + RECENT_COMMIT_NANOS;
         }
     }
 
@@ -265,6 +271,9 @@ final class Proposer {
         if (byteCount == 0) {
             return true;
         }
+        if (memory.exceedsStalledLimit() && !checkRecentCommit()) {
+            return false;
+        }
         boolean isLarge = byteCount > Applier.SMALL_ENTRY_BYTES;
         RaftLog log = term.raft().getLog();
         long unappliedBytes = log.getBytesBetween(term.getAppliedIndex(), log.getLastIndex());
@@ -276,6 +285,20 @@ final class Proposer {
             return false;
         }
         return memory.tryReserve(byteCount, isLarge || isSave);
+    }
+
+    /**
+     * Returns whether a proposal has committed recently. If not, an idle range proposes an entry of a few bytes, whose commit
+     * admits the retry. A live quorum is no evidence, since a follower on a stalled disk answers heartbeats.
+     */
+    private boolean checkRecentCommit() {
+        if (loop.getNanoTime() - recentCommitEndNanos < 0) {
+            return true;
+        }
+        if (uncommitted.isEmpty()) {
+            propose(null, new Command.AdvanceClock(takeElapsedMillis()), (_, _) -> {});
+        }
+        return false;
     }
 
     /** An operation that equals an open one joins that one or is blocked by it. */

@@ -2,13 +2,17 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.IdInterval;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FollowerBudgetTest extends AdmissionFixture {
     private static final long LOW_DISK_BYTES = LARGER_HEAP_BYTES - (1 << 20);
+    private static final int STALLED_RANGE_COUNT = 24;
 
     @Test
     void leaderRefusesBulkWritesWhileAFollowerIsLowOnDiskSpace() {
@@ -50,6 +54,51 @@ class FollowerBudgetTest extends AdmissionFixture {
 
         assertThat(awaitOutcome(left)).isEqualTo(Outcome.DONE);
         assertThat(awaitOutcome(right)).isEqualTo(Outcome.DONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 200_000})
+    void rangesThatCannotCommitLeaveMemoryForAHealthyRange(int updateBytes) {
+        splitAndStallAllButFirstRange();
+
+        for (long rangeId = 1; rangeId <= STALLED_RANGE_COUNT; rangeId++) {
+            Operation update = createLargeUpdate(rangeId, updateBytes);
+            for (int byteCount = 0; byteCount < 400_000; byteCount += updateBytes) {
+                startOperation("n1", rangeId, update);
+            }
+            simulation.runFor(Duration.ofMillis(750));
+        }
+
+        assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(propose(0, new Write(new IdInterval(0, CHUNK_SIZE - 1), "bulk", 1, createLargeUpdate(0, 200_000))))
+                .isEqualTo(Outcome.DONE);
+
+        startNode("n2");
+        assertThat(addUser(STALLED_RANGE_COUNT, STALLED_RANGE_COUNT * CHUNK_SIZE))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void largeEntriesAdmittedAtTheStartOfAStallLeaveMemoryForSmallUpdates() {
+        splitAndStallAllButFirstRange();
+
+        startOperation("n1", 1, createLargeUpdate(1, 2_500_000));
+        startOperation("n1", 2, createLargeUpdate(2, 2_000_000));
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
+    }
+
+    /** Range 0 ends up on n1 and n4. The others keep n2, which is down, and n3, which answers only heartbeats. */
+    private void splitAndStallAllButFirstRange() {
+        for (int index = STALLED_RANGE_COUNT; index > 0; index--) {
+            split(index);
+        }
+        changeMembers(0, "n1", "n4");
+        simulation.runFor(Duration.ofSeconds(2));
+        killNode("n2");
+        getDisk("n3").setSyncLatencyNanos(Duration.ofHours(1).toNanos());
     }
 
     @Test
