@@ -643,6 +643,60 @@ class KafkaIngestTest {
         assertThat(listUsers("grown")).contains(0, 5);
     }
 
+    /** The assignor stands for Kafka's metadata refresh, which assigns added partitions up to 5 minutes late. */
+    @Test
+    void runningGroupKeepsTheOrderAcrossTwoGrowthsBeforeOneAssignment() throws Exception {
+        String topic = "grown_twice";
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 0, 1);
+        Properties properties = new Properties();
+        properties.put("partition.assignment.strategy", SecondGrowthAssignor.class.getName());
+        properties.put("metadata.max.age.ms", "200");
+        KafkaIngest ingest = new KafkaIngest(
+                new KafkaIngest.Settings(
+                        broker.address, List.of(topic), topic, properties, null, false, false, false, false),
+                IdType.INTEGER,
+                (updates, producerId, sequence) -> new CompletableFuture<Long>()
+                        .completeOnTimeout(0L, producerId.contains("/1/") ? 500 : 0, TimeUnit.MILLISECONDS)
+                        .thenCompose(_ -> client.updateAsync(updates, producerId, sequence)),
+                client::proposeCursorAsync,
+                () -> CompletableFuture.completedFuture("first"));
+        FutureTask<Long> run = new FutureTask<>(ingest::ingestRecords);
+        Thread.ofPlatform().start(run);
+        broker.awaitCommittedOffsets(topic, 1);
+
+        broker.growTopic(topic, 2);
+        broker.produceUpdate(topic, 1, "add", topic, 7);
+        broker.flushRecords();
+        broker.growTopic(topic, 3);
+        broker.produceUpdate(topic, 2, "remove", topic, 7);
+        broker.flushRecords();
+        broker.awaitCommittedOffsets(topic, 3);
+        ingest.stopAndAwait();
+
+        assertThat(run.get()).isEqualTo(3);
+        assertThat(listUsers(topic)).containsExactly(0);
+    }
+
+    /** Assigns only partition 0 until the topic has three partitions. */
+    public static final class SecondGrowthAssignor implements ConsumerPartitionAssignor {
+        @Override
+        public GroupAssignment assign(Cluster metadata, GroupSubscription group) {
+            List<TopicPartition> partitions = metadata.partitionsForTopic("grown_twice").stream()
+                    .map(info -> new TopicPartition(info.topic(), info.partition()))
+                    .filter(partition -> partition.partition() == 0
+                            || metadata.partitionsForTopic(partition.topic()).size() == 3)
+                    .toList();
+            String memberId = group.groupSubscription().keySet().iterator().next();
+            return new GroupAssignment(Map.of(memberId, new Assignment(partitions)));
+        }
+
+        @Override
+        public String name() {
+            return "second-growth";
+        }
+    }
+
     @Test
     void newGroupKeepsTheOrderAcrossAddedPartitions() throws Exception {
         broker.createTopic("regrown", 1);
