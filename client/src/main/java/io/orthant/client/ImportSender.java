@@ -48,7 +48,7 @@ final class ImportSender {
     }
 
     ImportResponse importStream(ImportParameters parameters, InputStream body) throws IOException {
-        InputStream content = new BufferedInputStream(body);
+        InputStream content = new BufferedInputStream(body.equals(System.in) ? new PipeInputStream(body) : body);
         content.mark(ImportProducers.IDENTIFYING_BYTES);
         Identity identity = Identity.of(parameters, content.readNBytes(ImportProducers.IDENTIFYING_BYTES));
         content.reset();

@@ -1,11 +1,13 @@
 package io.orthant.cli.importing;
 
 import io.orthant.server.ingest.TableImportReader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The conventions of the directories that Spark, Hive and Hadoop jobs write. */
@@ -20,7 +22,7 @@ final class JobOutput {
                     + "|(.*[^0-9])?0{6}[0-9]{6}(\\..*)?");
 
     private static final Pattern TABLE_LOG_PATH =
-            Pattern.compile("(?s)(.*/)?(_delta_log/.*|\\.hoodie/.*|metadata/[^/]*\\.metadata\\.json)");
+            Pattern.compile("(?s)(.*/)?(_delta_log/.*|\\.hoodie/.*|metadata/[^/]*\\.metadata\\.json(\\.gz)?)");
     private static final Pattern UNCOMMITTED_PATH = Pattern.compile("(?s)(.*/)?_temporary/.*");
     private static final Pattern PARTITION_DIRECTORY = Pattern.compile("([^/=]+)=([^/]*)/");
 
@@ -48,14 +50,20 @@ final class JobOutput {
         }
     }
 
-    /** A shell pattern passes the files of a table without its log. */
-    static void checkNotInTable(Path file) {
+    /** A shell pattern or a subdirectory, such as Iceberg's {@code data}, passes the files of a table without its log. */
+    static void checkNotInTable(Path file) throws IOException {
         for (Path directory = file.toAbsolutePath().normalize().getParent();
                 directory != null;
                 directory = directory.getParent()) {
             for (String logName : List.of("_delta_log", ".hoodie")) {
                 if (Files.isDirectory(directory.resolve(logName))) {
                     checkCommitted(logName + "/", file.toString());
+                }
+            }
+            Path metadataDirectory = directory.resolveSibling("metadata");
+            if (directory.endsWith("data") && Files.isDirectory(metadataDirectory)) {
+                try (Stream<Path> entries = Files.list(metadataDirectory)) {
+                    entries.forEach(entry -> checkCommitted("metadata/" + entry.getFileName(), file.toString()));
                 }
             }
         }

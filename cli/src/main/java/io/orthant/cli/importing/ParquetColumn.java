@@ -104,6 +104,9 @@ record ParquetColumn(
             case PqInterval interval ->
                 Period.of(0, Math.toIntExact(interval.months()), Math.toIntExact(interval.days()))
                         + Duration.ofMillis(interval.milliseconds()).toString().substring(1);
+            case BigDecimal number
+            when isIdColumn && number.stripTrailingZeros().scale() <= 0 ->
+                number.toBigInteger().toString();
             // In CSV too, 25.0 is 25, and 25.00 stays.
             case BigDecimal number -> (number.scale() == 1 ? number.stripTrailingZeros() : number).toPlainString();
             case byte[] bytes -> new String(bytes, UTF_8);

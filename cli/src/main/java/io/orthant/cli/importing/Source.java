@@ -1,6 +1,7 @@
 package io.orthant.cli.importing;
 
 import com.github.luben.zstd.ZstdInputStream;
+import io.orthant.client.PipeInputStream;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.ImportBody;
 import io.orthant.server.ingest.Importer;
@@ -57,7 +58,17 @@ public record Source(
     }
 
     static Source ofPipe(Path path) {
-        return new Source(path.toString(), "", 0, false, false, null, null, () -> Files.newInputStream(path));
+        return new Source(
+                path.toString(),
+                "",
+                0,
+                false,
+                false,
+                null,
+                null,
+                () -> Files.isRegularFile(path)
+                        ? Files.newInputStream(path)
+                        : new PipeInputStream(Files.newInputStream(path)));
     }
 
     /** Returns at most {@code maxCount} sources with the same rows. Only a large Parquet file has more than one. */

@@ -1,6 +1,7 @@
 package io.orthant.cli.importing;
 
 import io.orthant.bitmap.ids.RoaringLayout;
+import io.orthant.client.PipeInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,6 +49,12 @@ final class SourceList implements Closeable {
                 add(path);
             }
         }
+        String textOrder = FileOrder.findTextOrder(paths);
+        if (textOrder != null && !sources.stream().filter(Source::isRepeatable).allMatch(settings::isAddOnly)) {
+            throw new IllegalArgumentException(textOrder
+                    + ", as a shell pattern sorts them, so the rows of an op column would not apply in the order of these"
+                    + " numbers; pass the directory, list the files in ascending order, or import them one at a time");
+        }
     }
 
     private static boolean isMetadata(Path path) {
@@ -56,11 +63,12 @@ final class SourceList implements Closeable {
 
     private void add(Path path) throws IOException {
         if (path.toString().equals("-")) {
-            sources.add(new Source("standard input", "", 0, false, false, null, null, () -> System.in));
+            sources.add(new Source(
+                    "standard input", "", 0, false, false, null, null, () -> new PipeInputStream(System.in)));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 for (Path file : files.filter(entry -> !Files.isDirectory(entry))
-                        .sorted()
+                        .sorted(Comparator.comparing(Path::toString, FileOrder.BY_NAME))
                         .toList()) {
                     if (isDataFile(path.relativize(file).toString(), file.toString())) {
                         add(file);
@@ -124,8 +132,9 @@ final class SourceList implements Closeable {
             throw new IllegalArgumentException(path + " is an office document; save it as CSV in UTF-8");
         }
         // In the order of a directory's files. The archive's own is that of the file system that it was made on.
-        for (ZipEntry entry :
-                archive.stream().sorted(Comparator.comparing(ZipEntry::getName)).toList()) {
+        for (ZipEntry entry : archive.stream()
+                .sorted(Comparator.comparing(ZipEntry::getName, FileOrder.BY_NAME))
+                .toList()) {
             String location = path + ":" + entry.getName();
             if (!entry.isDirectory() && isDataFile(entry.getName(), location)) {
                 String fileName = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);

@@ -66,7 +66,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** As a spreadsheet or a floating-point column rounds a long number. Hexadecimal IDs such as 12e45 do not match. */
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+[eE]\\+?|[eE]\\+)[0-9]+");
 
-    private static final Pattern WHOLE_DECIMAL = Pattern.compile("-?[0-9]+\\.0");
+    private static final Pattern WHOLE_DECIMAL = Pattern.compile("-?[0-9]+\\.0+");
 
     /** The last line of the output of psql and sqlcmd. */
     private static final Pattern ROW_COUNT_FOOTER = Pattern.compile("\\([0-9]+ rows?( affected)?\\)");
@@ -311,11 +311,14 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (length > columnTags[column].length) {
             columnTags[column] = Arrays.copyOf(columnTags[column], length);
         }
-        System.arraycopy(buffer, start, columnTags[column], prefixLengths[column], end - start);
         // pandas writes the integers of a column with missing values as 25.0.
-        columnTagLengths[column] = !isQuoted && isExactDecimal(CharBuffer.wrap(buffer, start, end - start))
-                ? length - ".0".length()
-                : length;
+        int digitStart = buffer[start] == '-' ? start + 1 : start;
+        boolean isInteger = !isQuoted && isExactDecimal(CharBuffer.wrap(buffer, digitStart, end - digitStart));
+        int valueEnd = isInteger ? end - ".0".length() : end;
+        boolean isZero = isInteger && valueEnd == digitStart + 1 && buffer[digitStart] == '0';
+        int valueStart = isZero ? digitStart : start;
+        System.arraycopy(buffer, valueStart, columnTags[column], prefixLengths[column], valueEnd - valueStart);
+        columnTagLengths[column] = prefixLengths[column] + valueEnd - valueStart;
     }
 
     static boolean isExactDecimal(CharSequence value) {
@@ -325,7 +328,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     static boolean isWholeDecimal(String value) {
-        return value.endsWith(".0") && WHOLE_DECIMAL.matcher(value).matches();
+        return value.endsWith("0")
+                && value.indexOf('.') > 0
+                && WHOLE_DECIMAL.matcher(value).matches();
     }
 
     static boolean isNullMarker(CharSequence value) {
@@ -458,7 +463,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             return null;
         }
         if (!isUserIdQuoted && isWholeDecimal(userIdText)) {
-            return "could be an integer that passed through a floating-point column; export the IDs as integers or as"
+            return "could be an integer that passed through a decimal or floating-point column; export the IDs as integers or as"
                     + " text or, " + QUOTING_REMEDY;
         }
         if (!isUserIdQuoted

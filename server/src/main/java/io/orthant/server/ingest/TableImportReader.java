@@ -239,6 +239,7 @@ public final class TableImportReader {
     /** Returns whether a field of a comma-separated row needs quotes, also in order not to stand for a missing value or an integer. */
     public static boolean needsQuotes(byte[] utf8) {
         byte previous = 0;
+        boolean hasZeroFraction = false;
         for (byte character : utf8) {
             if (character == ','
                     || character == '"'
@@ -247,10 +248,11 @@ public final class TableImportReader {
                     || (character == '\'' && previous == '\\')) {
                 return true;
             }
+            hasZeroFraction = character == '0' && (hasZeroFraction || previous == '.');
             previous = character;
         }
         // One character spares most values the decoding.
-        if (utf8.length < 2 || (utf8[utf8.length - 2] != '.' && !TableBlockParser.canStartNullMarker((char) utf8[0]))) {
+        if (utf8.length < 2 || (!hasZeroFraction && !TableBlockParser.canStartNullMarker((char) utf8[0]))) {
             return false;
         }
         String value = new String(utf8, UTF_8);

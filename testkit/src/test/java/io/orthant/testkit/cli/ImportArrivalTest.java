@@ -10,6 +10,7 @@ import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.cli.importing.BulkImport;
 import io.orthant.cli.importing.ImportSettings;
+import io.orthant.cli.importing.Source;
 import io.orthant.client.BundleWriter;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.IdType;
@@ -22,6 +23,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -291,6 +293,133 @@ class ImportArrivalTest {
 
         assertThatThrownBy(() -> importPaths(CLIENTS.get(IdType.INTEGER), settings, file))
                 .hasMessageContaining("Hudi");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"v1.metadata.json, data", "v1.metadata.json.gz, data/day=1/rows.csv"})
+    void dataDirectoryOfAnIcebergTableIsRefused(String metadataName, String argument) throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        writeFile("data/day=1/rows.csv", "user_id\n1\n".getBytes(UTF_8));
+        writeFile("metadata/schema.json", new byte[0]);
+        importPaths(client, createSettings("iceberg"), directory.resolve(argument));
+        writeFile("metadata/" + metadataName, new byte[0]);
+
+        assertThatThrownBy(() -> importPaths(client, createSettings("iceberg"), directory.resolve(argument)))
+                .hasMessageContaining("Iceberg");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void numberedPartitionsLoadInNumericOrder(boolean isArchive) throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        String tag = "numbered_" + isArchive;
+        List<Path> files = writeNumberedPartitions();
+
+        importPaths(client, createSettings(tag), isArchive ? writeArchive("days.zip", files) : directory);
+
+        assertThat(listPairs(client, tag, true)).containsExactly(tag + "=2");
+    }
+
+    @Test
+    void argumentsInTextOrderAreRefusedIfTheyMayRemoveUsers() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        List<Path> files = writeNumberedPartitions();
+        ImportSettings settings = createSettings("text_order");
+
+        assertThatThrownBy(() -> importPaths(client, settings, files.getFirst(), files.getLast()))
+                .hasMessageContaining("ascending order");
+        importPaths(client, settings, files.getLast(), files.getFirst());
+        importPaths(
+                client,
+                settings,
+                writeFile("10.txt", "3\n".getBytes(UTF_8)),
+                writeFile("2.txt", "4\n".getBytes(UTF_8)));
+
+        assertThat(listPairs(client, "text_order", true))
+                .containsExactly("text_order=2", "text_order=3", "text_order=4");
+    }
+
+    private List<Path> writeNumberedPartitions() throws IOException {
+        return List.of(
+                writeFile("day=10/rows.csv", "user_id,op\n1,remove\n".getBytes(UTF_8)),
+                writeFile("day=2/rows.csv", "user_id,op\n1,add\n2,add\n".getBytes(UTF_8)));
+    }
+
+    @Test
+    void readsAWholeDecimalIdAsAnInteger() throws Exception {
+        assertThat(importParquet("decimal-ids.parquet", "decimal", TableColumns.DEFAULT))
+                .containsExactlyInAnyOrder("decimal=17", "decimal=-42", "decimal=100", "decimal=9.500");
+        assertThat(importParquet("decimal-ids.parquet", "text_id", TableColumns.parse("text_id", null)))
+                .containsExactly("text_id=17.000");
+
+        Path file = writeFile("ids.csv", "user_id\n17.000\n".getBytes(UTF_8));
+        assertThatThrownBy(() -> importPaths(CLIENTS.get(IdType.STRING), createSettings("decimal"), file))
+                .hasMessageContaining("could be an integer");
+    }
+
+    @Test
+    void readsANegativeWholeDecimalValueAsAnInteger() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        Path file = writeFile("a.csv", "user_id,offset\n1,-5.0\n2,-0.0\n3,\"-5.0\"\n4,-\n5,-0.5\n".getBytes(UTF_8));
+
+        importPaths(
+                client, new ImportSettings(null, null, "", TableColumns.parse(null, "offset"), false, false, 8), file);
+
+        assertThat(listPairs(client, "offset:", false))
+                .containsExactlyInAnyOrder("offset:-5=1", "offset:0=2", "offset:-5.0=3", "offset:-=4", "offset:-0.5=5");
+    }
+
+    /** Reads its standard input during its shutdown, as a process does that has not yet halted after Ctrl-C. */
+    static final class ExitingReader {
+        private ExitingReader() {}
+
+        static void main(String[] arguments) {
+            OrthantClient client = OrthantClient.connect(arguments[0]);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                try {
+                    switch (arguments[1]) {
+                        case "client" ->
+                            client.importData(
+                                    new ImportParameters(
+                                            ImportFormat.IDS, "exiting", true, false, TableColumns.DEFAULT),
+                                    System.in);
+                        case "deletion" ->
+                            Source.openFile(Path.of("/dev/stdin")).readAllBytes();
+                        default ->
+                            importPaths(
+                                    client,
+                                    new ImportSettings(null, "exiting", "", TableColumns.DEFAULT, true, false, 8),
+                                    Path.of(arguments[1]));
+                    }
+                } catch (IOException | InterruptedException | RuntimeException e) {
+                    System.out.println(e.getMessage());
+                }
+            }));
+            System.exit(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-", "/dev/stdin", "client", "deletion"})
+    void pipeThatEndsDuringTheShutdownChangesNothing(String reader) throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        client.update(List.of(Update.add("exiting", 1, 2, 3, 4)));
+        Process process = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ExitingReader.class.getName(),
+                        CLUSTERS.get(IdType.INTEGER).getNode("n1").httpUrl(),
+                        reader)
+                .redirectErrorStream(true)
+                .start();
+        try (OutputStream pipe = process.getOutputStream()) {
+            pipe.write("1\n2\n3\n".getBytes(UTF_8));
+        }
+
+        assertThat(process.getInputStream().readAllBytes()).asString(UTF_8).contains("may be truncated");
+        assertThat(client.count("exiting")).isEqualTo(4);
     }
 
     @Test
