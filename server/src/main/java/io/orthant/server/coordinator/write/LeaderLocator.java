@@ -46,6 +46,7 @@ final class LeaderLocator {
     /** Limits the probes for a leader that is alive but slow. */
     private static final long VERIFICATION_PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
+    private final String localNodeId;
     private final EventLoop loop;
     private final Transport transport;
     private final ClusterView view;
@@ -58,6 +59,7 @@ final class LeaderLocator {
     private final Map<String, Set<IdInterval>> unsentProbes = new LinkedHashMap<>();
 
     LeaderLocator(Environment environment, Transport transport, ClusterView view, PeerMonitor peers) {
+        localNodeId = environment.nodeId();
         loop = environment.loop();
         probePacer = new Pacer(loop, Pacing.forLeaderProbes(environment.workers()), this::sendProbes);
         this.transport = transport;
@@ -200,13 +202,15 @@ final class LeaderLocator {
             return liveVoterCount < configuration.getQuorumSize();
         }
 
-        /** Returns a member that still follows a leader which this node has long been unable to reach. */
+        /** Returns another member that still follows a leader which this node has long been unable to reach. */
         @Nullable
         String findFollowerWithLeader() {
             if (round >= UNREACHABLE_LEADER_ROUND_COUNT) {
                 for (Map.Entry<String, Answer> entry : answers.entrySet()) {
                     Answer answer = entry.getValue();
-                    if (answer.leaderNodeId() != null && round - answer.round() <= 1) {
+                    if (!entry.getKey().equals(localNodeId)
+                            && answer.leaderNodeId() != null
+                            && round - answer.round() <= 1) {
                         lastUsedRound = round;
                         return entry.getKey();
                     }

@@ -183,8 +183,7 @@ final class WriteDispatcher {
     }
 
     private @Nullable String findRelayingFollower(WritePart part, LeaderLocator.Search search) {
-        String nodeId = part.allowsFollowerRelay && canRelay(part.request) ? search.findFollowerWithLeader() : null;
-        return environment.nodeId().equals(nodeId) ? null : nodeId;
+        return part.allowsFollowerRelay && canRelay(part.request) ? search.findFollowerWithLeader() : null;
     }
 
     /** Adjusts a new piece before it is dispatched; it may also remove it from its request. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most tests run twice: with direct writes, and through relays as in a large cluster. */
@@ -35,8 +36,10 @@ class WriteCoordinatorTest {
     private static final int NODE_COUNT = 9;
     private static final int RANGE_COUNT = 20;
 
-    /** The range at this ID has the voters n4 (its leader), n5 and n6, and the relay n3. */
+    /** The range at this ID has the voters n4 (its leader), n5 and n6. */
     private static final long TARGET_ID = 4 * RANGE_SIZE;
+
+    private static final String RELAY_NODE_ID = "n5";
 
     private FakeCluster cluster;
     private Simulation simulation;
@@ -78,7 +81,6 @@ class WriteCoordinatorTest {
         assertThat(range.proposalCount).isEqualTo(1);
     }
 
-    /** A member of the range cannot hide the failure by relaying the write through itself. */
     @ParameterizedTest
     @ValueSource(strings = {"n4", "n5", "n6"})
     void findsALeaderWhoseTermIsBelowOneThatVanishedWithADisk(String entryNodeId) {
@@ -95,13 +97,24 @@ class WriteCoordinatorTest {
         simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
 
         assertThat(cluster.addCounts).isEqualTo(Map.of(TARGET_ID, 1));
+
+        // The first write may have used a follower as its relay, which does not show that the leader was found.
+        simulation.runFor(Duration.ofSeconds(1));
+        List<Object> messages = new ArrayList<>();
+        simulation.getNetwork().setObserver((_, _, _, message, _) -> messages.add(message));
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID + 1));
+        assertThat(messages)
+                .noneMatch(message -> message instanceof WriteMessages.WriteReplies frame
+                        && frame.replies().getFirst() instanceof WriteMessages.RelayReply);
     }
 
+    /** The cut is one-way, so n5 and n6 still follow the leader. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void writesThroughAFollowerWhenOnlyTheLinkToTheLeaderIsCut(boolean usesRelays) {
+    @CsvSource({"n8, false", "n8, true", "n5, false", "n6, false"})
+    void writesThroughAFollowerWhenOnlyTheLinkToTheLeaderIsCut(String entryNodeId, boolean usesRelays) {
         startCluster(1, usesRelays);
-        simulation.getNetwork().cutLink(usesRelays ? "n3" : "n8", "n4");
+        entry = cluster.coordinators.get(entryNodeId);
+        simulation.getNetwork().cutLink(usesRelays ? RELAY_NODE_ID : entryNodeId, "n4");
 
         simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
 
@@ -164,18 +177,34 @@ class WriteCoordinatorTest {
         assertThat(cluster.addCounts).isEqualTo(Map.of(1L, 1, 2L, 1, TARGET_ID, 1));
     }
 
+    /** The tests of a full, paused or cut relay would pass trivially if another node relayed. */
+    @Test
+    void writeToTheTargetRangeUsesTheExpectedRelay() {
+        startCluster(1, true);
+        List<String> hops = new ArrayList<>();
+        simulation.getNetwork().setObserver((senderNodeId, receiverNodeId, _, message, _) -> {
+            if (message instanceof WriteMessages.WriteFrame) {
+                hops.add(senderNodeId + " to " + receiverNodeId);
+            }
+        });
+
+        simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
+
+        assertThat(hops).containsExactly("n8 to " + RELAY_NODE_ID, RELAY_NODE_ID + " to n4");
+    }
+
     @Test
     void nodeThatIsFullOfItsOwnRequestsStillRelays() {
         startCluster(1, true);
         cluster.getRange(0).isBusy = true;
-        entry = cluster.coordinators.get("n3");
+        entry = cluster.coordinators.get(RELAY_NODE_ID);
         int requestCount = 0;
         while (!addUsers(new WriteOptions("p" + requestCount, 1, DEFAULT.timeout()), 1)
                 .isDone()) {
             requestCount++;
         }
         entry = cluster.coordinators.get("n8");
-        // The relayed part is larger than the remainder of the budget of n3.
+        // The relayed part is larger than the remainder of the budget of the relay.
         long[] userIds =
                 LongStream.range(0, 16_384).map(index -> TARGET_ID + 64 * index).toArray();
         List<WriteResult> relayResults = new ArrayList<>();
@@ -198,7 +227,7 @@ class WriteCoordinatorTest {
     @Test
     void pausedRelayDelaysOneRequestBriefly() {
         startCluster(1, true);
-        cluster.machines.get("n3").findProcess().pause();
+        cluster.machines.get(RELAY_NODE_ID).findProcess().pause();
 
         simulation.awaitResult(addUsers(DEFAULT, TARGET_ID));
         long firstMillis = getElapsedMillis();
