@@ -13,7 +13,7 @@ from orthant import Client, OrthantError
 
 
 @contextmanager
-def connect_through_proxy(truncation_count: int, timeout: float) -> Iterator[Client]:
+def connect_through_proxy(truncation_count: int) -> Iterator[Client]:
     """Truncate the first ``truncation_count`` exports inside their second ID."""
     truncations = iter(range(truncation_count))
 
@@ -32,18 +32,18 @@ def connect_through_proxy(truncation_count: int, timeout: float) -> Iterator[Cli
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         try:
-            with Client(f"http://127.0.0.1:{server.server_port}", discovery=False, timeout=timeout) as client:
+            with Client(f"http://127.0.0.1:{server.server_port}", discovery=False, timeout=30) as client:
                 yield client
         finally:
             server.shutdown()
 
 
 def test_fetches_a_truncated_part_again() -> None:
-    with connect_through_proxy(truncation_count=1, timeout=30) as client:
+    with connect_through_proxy(truncation_count=1) as client:
         assert list(client.iterate_users("a")) == [1, 70000]
 
 
 def test_writes_no_file_if_every_attempt_is_truncated(tmp_path: Path) -> None:
-    with connect_through_proxy(truncation_count=10**9, timeout=0.1) as client, pytest.raises(OrthantError):
+    with connect_through_proxy(truncation_count=10**9) as client, pytest.raises(OrthantError, match="end marker"):
         client.export_users("a", tmp_path / "ids.txt")
     assert list(tmp_path.iterdir()) == []

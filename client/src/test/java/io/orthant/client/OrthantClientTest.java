@@ -159,7 +159,9 @@ class OrthantClientTest extends StubNodeFixture {
 
     @Test
     void limitsHedgesWhenEveryNodeIsSlow() throws IOException {
-        OrthantClient client = connect(startNode(StubNode.PAUSED), startNode(StubNode.PAUSED));
+        // A late discovery would add a hedge from another budget.
+        OrthantClient client = connect(
+                OrthantClient.builder().discovery(false), startNode(StubNode.PAUSED), startNode(StubNode.PAUSED));
         QueryOptions query = QueryOptions.DEFAULT.withTimeout(Duration.ofMillis(400));
 
         List<CompletableFuture<CountResponse>> counts = IntStream.range(0, 100)

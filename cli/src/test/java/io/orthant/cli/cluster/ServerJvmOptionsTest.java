@@ -1,11 +1,16 @@
 package io.orthant.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerJvmOptionsTest {
     @ParameterizedTest
@@ -26,5 +31,19 @@ class ServerJvmOptionsTest {
         assertThat(options).contains("-XX:+ExitOnOutOfMemoryError").allMatch(option -> option.startsWith("-"));
         assertThat(options.contains("-XX:+UseG1GC")).isEqualTo(expectsG1);
         assertThat(options.getFirst().startsWith("-XX:SoftMaxHeapSize=")).isNotEqualTo(expectsG1);
+    }
+
+    /** The JVM ignores the option where the C library cannot trim, so its log is the evidence. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-Xmx512m", "-Xmx1g"})
+    @EnabledOnOs(OS.LINUX)
+    void jvmOfANodeTrimsTheNativeHeap(String heapOption) throws IOException {
+        List<String> command = new ArrayList<>(List.of(ServerJvmOptions.JAVA_PROGRAM));
+        command.addAll(ServerJvmOptions.selectOptions(List.of(heapOption)));
+        command.addAll(List.of(heapOption, "-Xlog:trimnative", "-version"));
+
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+        assertThat(process.getInputStream()).asString(UTF_8).contains("Periodic native trim enabled");
     }
 }

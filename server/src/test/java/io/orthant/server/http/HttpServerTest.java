@@ -10,6 +10,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -315,6 +317,46 @@ class HttpServerTest {
                     .isEqualTo((long) blockCount * BLOCK_BYTES);
             assertThat(stalledBlockCount).isLessThan(blockCount / 2);
         }
+    }
+
+    /** On a socket, a stalled thread looks like back-pressure too. An embedded channel has no threads. */
+    @Test
+    void stopsReadingTheConnectionWhileAnUploadIsUnread() throws Exception {
+        EmbeddedChannel channel =
+                openChannel(budget, "POST /v1/upload HTTP/1.1\r\nContent-Length: " + 128 * BLOCK_BYTES + "\r\n\r\n");
+        int blockCount = 0;
+        for (; channel.config().isAutoRead() && blockCount < 64; blockCount++) {
+            channel.writeInbound(Unpooled.wrappedBuffer(new byte[BLOCK_BYTES]));
+        }
+        assertThat(blockCount).isBetween(1, 63);
+
+        uploadBody.get().skipNBytes((long) blockCount * BLOCK_BYTES);
+        channel.runPendingTasks();
+
+        assertThat(channel.config().isAutoRead()).isTrue();
+        channel.finishAndReleaseAll();
+    }
+
+    @Test
+    void readsTheNextBlockOfADownloadOnlyAfterTheLastOneIsWritten() {
+        // Ends the stream if it is read without back-pressure.
+        stream.failingBlockIndex = 64;
+        EmbeddedChannel channel = openChannel(budget, formatPost("/pending", "", ""));
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
+
+        pendingResult.complete(new Response.Streamed("text/plain", Map.of(), stream));
+        channel.runPendingTasks();
+        assertThat(stream.readBlockCount).hasValue(1);
+
+        channel.unsafe().flush();
+        channel.runPendingTasks();
+        assertThat(stream.readBlockCount).hasValue(2);
+
+        channel.finishAndReleaseAll();
+        assertThat(stream.isClosed).isTrue();
     }
 
     @Test

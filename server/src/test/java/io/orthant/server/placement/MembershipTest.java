@@ -61,6 +61,23 @@ class MembershipTest {
     }
 
     @Test
+    void repeatedInitWaitsForASilentSeedUntilItsOwnDeadline() {
+        PlacementCluster cluster = new PlacementCluster(1, 0);
+        cluster.addNodes(2);
+        cluster.killNode("n0");
+        var _ = cluster.getAdmin("n1").initialize(2, Duration.ofSeconds(2));
+        cluster.runFor(1);
+
+        CompletableFuture<Void> repeatedInit = cluster.getAdmin("n1").initialize(2, TIMEOUT);
+        cluster.runFor(5);
+        assertThat(repeatedInit).isNotDone();
+
+        cluster.restartNode("n0");
+        cluster.await(repeatedInit);
+        cluster.waitUntil(() -> cluster.getView("n0").isReady());
+    }
+
+    @Test
     void initIsRefusedOnAMemberAndOnANodeWhoseSeedIsOne() {
         PlacementCluster cluster = PlacementCluster.found(3, 3, 0);
         cluster.addNodes(1);

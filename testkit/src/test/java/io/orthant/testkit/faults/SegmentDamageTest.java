@@ -49,22 +49,23 @@ class SegmentDamageTest {
             List<File> damagedFiles = new ArrayList<>();
             try (OrthantClient leader = cluster.connectToNode(leaderId)) {
                 assertThat(leader.count("a")).isEqualTo(USER_COUNT);
-                Waits.waitUntil(
-                        "a page is zeroed",
-                        TIMEOUT,
-                        () -> damagedFiles.addAll(listLargeFiles(dataDirectory, "segment-1-").stream()
-                                .filter(SegmentDamageTest::tryZeroPage)
-                                .toList()));
+                Waits.waitUntil("a page is zeroed", TIMEOUT, () -> damagedFiles.addAll(damageFiles(dataDirectory)));
                 assertCountIsRightOrFails(leader);
                 leader.saveTag("saved", "a");
                 leader.post("/v1/admin/backup", Map.of("name", "first"), BackupSummary.class);
             }
 
-            // The compaction after the split may replace a file before the scrub finds its damage.
-            Waits.waitUntil(
-                    "the damaged files are quarantined or replaced",
-                    TIMEOUT,
-                    () -> damagedFiles.stream().noneMatch(File::exists));
+            Waits.waitUntil("a damaged file is quarantined, and none is in use", TIMEOUT, () -> {
+                if (damagedFiles.stream().anyMatch(File::exists)) {
+                    return false;
+                }
+                if (damagedFiles.stream().anyMatch(SegmentDamageTest::isQuarantined)) {
+                    return true;
+                }
+                // The compaction after the split has replaced the files before the scrub found their damage.
+                damagedFiles.addAll(damageFiles(dataDirectory));
+                return false;
+            });
             cluster.awaitReplication();
             for (String nodeId : cluster.getNodeIds()) {
                 try (OrthantClient direct = cluster.connectToNode(nodeId)) {
@@ -85,6 +86,16 @@ class SegmentDamageTest {
                 .withOptions(options -> options.withServerArguments(_ ->
                         List.of("--backup-dir", directory.resolve("backups").toString())))
                 .start();
+    }
+
+    private static List<File> damageFiles(Path dataDirectory) {
+        return listLargeFiles(dataDirectory, "segment-1-").stream()
+                .filter(SegmentDamageTest::tryZeroPage)
+                .toList();
+    }
+
+    private static boolean isQuarantined(File file) {
+        return new File(file.getParentFile(), "quarantine-" + file.getName()).exists();
     }
 
     /** Returns false if the node has deleted the file. */
