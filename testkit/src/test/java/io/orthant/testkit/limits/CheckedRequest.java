@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -79,9 +80,17 @@ record CheckedRequest(String name, String path, byte[] body, int expectedStatus,
             request.POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         HttpResponse<byte[]> response;
+        AtomicInteger status = new AtomicInteger();
         try {
-            response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+            response = client.send(request.build(), head -> {
+                status.set(head.statusCode());
+                return HttpResponse.BodySubscribers.ofByteArray();
+            });
         } catch (IOException e) {
+            // A stream that times out after its first block ends without its last chunk (docs/api.md).
+            if (status.get() == 200 && path.equals("/v1/export")) {
+                return false;
+            }
             throw new AssertionError(name + ": no complete response from " + url, e);
         }
         if (response.statusCode() == expectedStatus) {
