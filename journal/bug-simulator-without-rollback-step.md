@@ -21,3 +21,14 @@ that had copied files which its peers share. Later seeds found a [right half tha
 ## Tests
 
 `RollbackRun`, in the seeds of `SimulatorTest`.
+
+Random runs find the three worst earlier bugs when their fixes are removed. These seeds are of commit 7255c20 with `ReconciliationCheck`, and pass without the planted bug:
+
+| Planted bug | Seed | Check |
+|---|---|---|
+| `third-voter-replaces-second` | 609 | `DIVERGENCE` |
+| `loss-reissues-operation-ids` | 506 | `LIVENESS` |
+| `loss-forgets-split` | 594 | `TILING` |
+
+The last two had each survived 60 seeds with an accepted loss, although the seeds 42 and 50 once found them. A leader now repeats a split that a route shows, which repairs a
+forgotten one before the final checks; with that defense removed too, the seeds 26 and 50 failed. `ReconciliationCheck` therefore compares each reconciled range with the bounds and operation IDs that the surviving replicas had.

@@ -99,6 +99,7 @@ final class DataLossRun {
         runForUpTo(4000);
 
         long[] minMarkerCounts = countMarkers(survivors);
+        ReconciliationCheck reconciliations = new ReconciliationCheck(cluster, survivors);
         simulation.trace(() -> "loss of the disks of " + lostNodes + " while " + survivors.getFirst() + " lags");
         statistics.incrementCounter("accepted data losses");
         cluster.clearReplicaHistory();
@@ -117,6 +118,8 @@ final class DataLossRun {
         lostNodes.forEach(node -> node.restart(true));
         if (random.nextBoolean()) {
             faults.start();
+        } else {
+            scheduler.repeatRandomly(50_000_000, reconciliations::checkReplicas);
         }
         runForUpTo(6000);
         faults.stop();
