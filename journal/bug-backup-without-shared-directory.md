@@ -11,7 +11,7 @@ since a backup must survive a node's failure, but at least one must answer. A mi
 and would not reveal an empty mount point. Verifying a file on every node would have needed no new message, but reads up to 160 MB per node.
 
 My first version waited for every lookup. An independent tester (a model), area `cluster-fixes`, stalled the mount of a drained node, which kept answering "running", and no backup ended.
-A lookup now has 8 s; only the tester's script checks that.
+A lookup now has 8 s (`BackupLookupTest`).
 
 **Cost.** One round trip, or 8 s beside a paused node. Nodes of the previous release skip the new task, so a backup through the first upgraded node fails until a second one is upgraded.
 

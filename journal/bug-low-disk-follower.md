@@ -27,3 +27,4 @@ silently stopped following. Stopping or draining that node lifts the refusal. A 
 ## Tests
 
 `FollowerBudgetTest`, whose three cases on disks fail without the fix, and `LargeRequestScenarioTest.bulkUpdateNamesTheDiskThatRefusesItWhileALargeDropSucceeds`.
+`BackupWorkerTest` checks that this error ends a restore; it runs no whole restore.

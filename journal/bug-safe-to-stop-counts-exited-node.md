@@ -11,4 +11,4 @@ because `/v1/ranges` would then show a member that the entry node has not heard 
 
 **Cost.** A node that needs over 700 ms to answer makes the check say `not safe`.
 
-**Test.** `NodeRemovalTest.noNodeIsSafeToStopRightAfterAnotherHasExited`. The rule for learners has no test of its own.
+**Test.** `NodeRemovalTest.noNodeIsSafeToStopRightAfterAnotherHasExited`. `learnerThatIsInSyncMakesNoVoterSafeToStop` injects the leader's reply, since an attempt to keep a real learner in sync without a promotion failed.

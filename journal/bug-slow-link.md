@@ -20,7 +20,7 @@ so followers of commit 69a9d54 understand it.
 `OfferPacer` sends a node one image above 64 KiB at a time, at the same assumed rate unless the node begins to fetch, and none of a range that it is fetching.
 
 A chunk request used to refresh the pins that had the same timestamp as its file's. A newer offer broke that link, so the delta files of a long transfer
-could vanish. The sender now remembers which files it offered to whom. This came from reading, and has no test of its own.
+could vanish. The sender now remembers which files it offered to whom. This came from reading; `SnapshotPinTest` shows it.
 
 | Other option | Why not |
 |---|---|

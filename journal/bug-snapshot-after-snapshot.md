@@ -34,4 +34,4 @@ their availability. A change of the leader starts the count of transfers anew. b
 
 ## Tests
 
-`RebuildUnderLoadTest`; both cases fail without the fix.
+`RebuildUnderLoadTest`; both cases fail without the fix. `SnapshotPinTest` fails without the keepalive.

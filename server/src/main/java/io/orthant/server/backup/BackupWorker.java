@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -240,9 +241,13 @@ final class BackupWorker {
     }
 
     private boolean tryWriteBatch(UpdateBatch batch, long epoch) throws IOException {
+        return awaitWrite(writes.applyRestoreStep(epoch, new RestoreStep.Load(batch.getBytes()), WRITE_TIMEOUT));
+    }
+
+    /** Returns false if {@code write} was refused for a transient overload and should be repeated. */
+    static boolean awaitWrite(CompletableFuture<?> write) throws IOException {
         try {
-            writes.applyRestoreStep(epoch, new RestoreStep.Load(batch.getBytes()), WRITE_TIMEOUT)
-                    .join();
+            write.join();
             return true;
         } catch (CompletionException e) {
             OrthantException failure = OrthantException.from(e);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.server.placement.PlacementMessages.MoveDirective;
+import io.orthant.server.placement.PlacementMessages.SurveyReply;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.transport.Transport.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +83,39 @@ class NodeRemovalTest {
         cluster.await(cluster.getAdmin().removeNode(deadNodeId, TIMEOUT));
 
         cluster.waitUntil(cluster::isFullyReplicated);
+    }
+
+    @Test
+    void learnerThatIsInSyncMakesNoVoterSafeToStop() {
+        PlacementCluster cluster = PlacementCluster.found(6, 4, 0);
+        cluster.runFor(5);
+        RangeInfo range = cluster.listRanges().getFirst();
+        String leaderId = Objects.requireNonNull(range.leaderNodeId());
+        List<String> followerIds = new ArrayList<>(range.getVoterNodeIds());
+        followerIds.remove(leaderId);
+        List<String> spareIds = new ArrayList<>(cluster.getRunningNodeIds());
+        spareIds.removeAll(range.getVoterNodeIds());
+        cluster.killNode(followerIds.getLast());
+        // A real learner is in sync only for the moment before its promotion is applied.
+        RangeDescriptor descriptor = new RangeDescriptor(
+                range.descriptor().interval(),
+                range.descriptor().configuration().withLearner(spareIds.getFirst()));
+        RangeInfo reported = new RangeInfo(
+                descriptor,
+                leaderId,
+                range.term(),
+                List.of(leaderId, followerIds.getFirst(), spareIds.getFirst()),
+                range.load());
+        cluster.simulation
+                .getNetwork()
+                .setRewriter((senderNodeId, _, message) ->
+                        message instanceof SurveyReply reply && senderNodeId.equals(leaderId)
+                                ? new SurveyReply(reply.surveyId(), List.of(reported))
+                                : message);
+
+        StopSafety safety = cluster.await(cluster.getAdmin(spareIds.getFirst()).checkSafeToStop(leaderId));
+
+        assertThat(safety.blockingRangeIds()).contains(0L);
     }
 
     @Test

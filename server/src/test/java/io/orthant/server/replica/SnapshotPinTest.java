@@ -1,0 +1,67 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** The sender compacts the offered base and delta files away, and the receiver requests the delta file after the pins' 10 s. */
+class SnapshotPinTest extends AdmissionFixture {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<ChunkRequest> requests = new ArrayList<>();
+
+    @Test
+    void keepalivesForTheBaseFileKeepTheDeltaFilePinnedDuringASlowFsync() {
+        getDisk("n4").setSyncLatencyNanos(Duration.ofSeconds(15).toNanos());
+        Replica leader = hosts.get("n1").findReplica(0);
+        addRandomUsers(20_000);
+        saveImage();
+        addUsers(0, 2);
+        simulation.getNetwork().setInterceptor((_, _, message) -> {
+            if (message instanceof ChunkRequest request) {
+                requests.add(request);
+            }
+            return 0;
+        });
+        leader.changeMembers(Set.of("n1", "n2", "n4"), _ -> {});
+        simulation.waitUntil(() -> !requests.isEmpty(), TIMEOUT);
+        List<String> offeredNames = listImageFiles();
+        assertThat(offeredNames).hasSize(2);
+
+        addRandomUsers(20_000);
+        saveImage();
+        assertThat(listImageFiles()).doesNotContainAnyElementsOf(offeredNames);
+        simulation.waitUntil(() -> hosts.get("n4").findReplica(0) != null, TIMEOUT);
+
+        assertThat(requests)
+                .extracting(ChunkRequest::transferId)
+                .containsOnly(requests.getFirst().transferId());
+    }
+
+    private void addRandomUsers(int userCount) {
+        long[] userIds = random.longs(userCount, 0, Long.MAX_VALUE).sorted().toArray();
+        assertThat(propose(0, createWrite(IdInterval.ALL, ++sequence, UpdateBatch.Kind.ADD, userIds)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    /** Exceeds the checkpoint threshold of 2 MiB with an entry that adds at most one user. */
+    private void saveImage() {
+        Replica leader = hosts.get("n1").findReplica(0);
+        assertThat(proposeOnce(createLargeUpdate(0, 2_200_000))).isEqualTo(Outcome.DONE);
+        long appliedIndex = leader.getAppliedIndex();
+        simulation.waitUntil(() -> leader.getPersistence().getImageIndex() >= appliedIndex, TIMEOUT);
+    }
+
+    private List<String> listImageFiles() {
+        return hosts.get("n1").findReplica(0).getPersistence().getFiles().stream()
+                .map(file -> file.getName())
+                .toList();
+    }
+}
