@@ -29,9 +29,13 @@ public final class TagNameUsage {
         return version.getContent().keys.maxNameBytes;
     }
 
-    /** Returns an upper bound of the heap of the references in {@code version}. The halves of a split share them only until a restart. */
+    /**
+     * Returns the heap of the references in {@code version}, without the few dropped ones that no checkpoint would release. The
+     * halves of a split share them only until a restart.
+     */
     public static long getReferenceBytes(RangeVersion version) {
-        return version.getContent().keys.maxKeyCount * REFERENCE_BYTES;
+        int exemptCount = hasPurgeableNames(version) ? 0 : getDropCount(version);
+        return Math.max(0, version.getContent().keys.maxKeyCount - exemptCount) * REFERENCE_BYTES;
     }
 
     /** Returns whether {@code version} contains the tag. It interns no name that is not stored. */
