@@ -56,6 +56,45 @@ class DeployScriptsTest {
     }
 
     @Test
+    void usesTheTokenOfTheEnvironmentOnceTheBootstrapTokenIsRefused() throws IOException {
+        String output = runScript("""
+                mkdir -p bin deploy security h1/orthant/{current/{bin,deploy},security} && cp "$CHECKOUT/deploy/cluster" deploy/
+                echo revoked | tee security/admin-token >h1/orthant/security/admin-token
+                cat >bin/orthant <<'PROGRAM'
+                #!/bin/bash
+                subcommand=$1
+                until [[ $1 == --token-file ]]; do shift; done
+                [[ $(cat "$2") == valid ]] || { echo "orthant: unauthenticated: revoked" >&2; exit 1; }
+                echo "accepted $subcommand"
+                PROGRAM
+                printf '#!/bin/bash\\ncd "$1" && bash -c "$2"\\n' >ssh
+                printf '#!/bin/bash\\n' >h1/orthant/current/deploy/node
+                chmod +x bin/orthant ssh h1/orthant/current/deploy/node && cp bin/orthant h1/orthant/current/bin/
+                printf 'node h1\\nclient h1\\n' >hosts.txt
+                export ORTHANT_SSH=./ssh ORTHANT_SECURITY_DIR=security ORTHANT_TOKEN=valid
+                for action in start load; do deploy/cluster hosts.txt $action 2>&1 || echo failed; done
+                """);
+
+        assertThat(output).contains("accepted nodes", "accepted bench").doesNotContain("failed");
+    }
+
+    @Test
+    void stopSparesAnotherNodeWithTheIdOfAStalePidFile() throws IOException {
+        String output = runScript("""
+                mkdir run other
+                (exec -a io.orthant.cli.Main sleep 30 >other/node.log 2>&1) &
+                until grep -qa io.orthant.cli.Main /proc/$!/cmdline && [[ /proc/$!/fd/1 -ef other/node.log ]]; do sleep 0.01; done
+                echo $! | tee run/node.pid >other/node.pid
+                for run_directory in run other; do
+                  "$CHECKOUT/deploy/node" stop --run-dir $run_directory
+                  if grep -qsa io.orthant.cli.Main /proc/$!/cmdline; then echo "running after $run_directory"; fi
+                done
+                """);
+
+        assertThat(output).contains("running after run").doesNotContain("running after other");
+    }
+
+    @Test
     void nodeDoesNotTakeAnotherListenerForItself() throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             String output = runScript("""
