@@ -98,6 +98,10 @@ final class Connection extends ByteToMessageDecoder {
         return isClosed;
     }
 
+    boolean isCongested() {
+        return isEstablished && !isClosed && (queuedBytes > 0 || transport.isQueueFull());
+    }
+
     int getAgeTicks() {
         return ageTicks;
     }

@@ -139,6 +139,13 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public boolean isCongested(String nodeId, Lane lane) {
+        Peer peer = peersByNodeId.get(nodeId);
+        Connection connection = peer == null ? null : peer.connectionsByLane[lane.ordinal()];
+        return connection != null && connection.isCongested();
+    }
+
+    @Override
     public <M extends Record> void register(Class<M> messageType, Handler<M> handler) {
         dispatcher.register(messageType, handler);
     }

@@ -31,6 +31,9 @@ public interface Transport {
      */
     boolean send(String nodeId, Lane lane, Record message);
 
+    /** Returns whether the connection is established, and messages wait in its queue or the limit of all queues is reached. */
+    boolean isCongested(String nodeId, Lane lane);
+
     <M extends Record> void register(Class<M> messageType, Handler<M> handler);
 
     /** Adds a listener for the ID of a node whose connection broke or could not be opened. */

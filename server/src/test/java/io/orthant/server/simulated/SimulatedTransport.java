@@ -49,6 +49,12 @@ public final class SimulatedTransport implements Transport {
         return true;
     }
 
+    /** A simulated link queues messages in the network, as a kernel's buffer does. */
+    @Override
+    public boolean isCongested(String nodeId, Lane lane) {
+        return false;
+    }
+
     @Override
     public <M extends Record> void register(Class<M> messageType, Handler<M> handler) {
         dispatcher.register(messageType, handler);

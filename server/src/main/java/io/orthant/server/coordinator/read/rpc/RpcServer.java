@@ -6,11 +6,11 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Trace;
 import io.orthant.server.transport.Transport;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
 /** Dispatches requests to their handlers and sends the responses. Only the event loop may call it. */
@@ -67,7 +67,8 @@ public final class RpcServer {
                         new Message.Reply(key.callId(), response, trace.finishForReply(loop.getNanoTime())));
                 if (isLarge && isQueued) {
                     recordBulkReply(this);
-                } else if (isLarge) {
+                } else if (isLarge && !transport.isCongested(key.senderNodeId(), lane)) {
+                    // A full queue drains, and the sender's retransmission then gets the reply.
                     sendRefusal();
                 }
             }
@@ -87,7 +88,7 @@ public final class RpcServer {
     private final Map<CallKey, ActiveCall> activeCalls = new HashMap<>();
 
     /** The last calls whose replies were queued on the bulk lane, whose connection may still fail to open. */
-    private final Deque<ActiveCall> recentBulkCalls = new ArrayDeque<>();
+    private final SequencedMap<CallKey, ActiveCall> recentBulkCalls = new LinkedHashMap<>();
 
     public RpcServer(EventLoop loop, Transport transport) {
         this.loop = loop;
@@ -97,6 +98,10 @@ public final class RpcServer {
     public void start(BiConsumer<Request, ActiveCall> handler) {
         transport.register(Message.Call.class, (sender, message) -> {
             CallKey key = new CallKey(sender, message.callId());
+            // The reply is still on its way, and a copy would lengthen the queue that delays it.
+            if (recentBulkCalls.containsKey(key) && transport.isCongested(sender, Transport.Lane.BULK)) {
+                return;
+            }
             ActiveCall call = new ActiveCall(key, loop.getNanoTime() + message.timeoutNanos());
             if (activeCalls.putIfAbsent(key, call) != null) {
                 return;
@@ -117,15 +122,15 @@ public final class RpcServer {
     }
 
     private void recordBulkReply(ActiveCall call) {
-        recentBulkCalls.addLast(call);
+        recentBulkCalls.putLast(call.key, call);
         if (recentBulkCalls.size() > MAX_RECENT_BULK_CALLS) {
-            recentBulkCalls.removeFirst();
+            recentBulkCalls.pollFirstEntry();
         }
     }
 
     /** A sender that has received the reply ignores the refusal. */
     private void refuseRecentBulkCalls(String nodeId) {
-        for (Iterator<ActiveCall> calls = recentBulkCalls.iterator(); calls.hasNext(); ) {
+        for (Iterator<ActiveCall> calls = recentBulkCalls.values().iterator(); calls.hasNext(); ) {
             ActiveCall call = calls.next();
             if (call.getSenderNodeId().equals(nodeId)) {
                 calls.remove();

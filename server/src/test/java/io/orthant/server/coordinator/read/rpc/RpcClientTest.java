@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +98,39 @@ class RpcClientTest {
         simulation.runFor(Duration.ofMillis(100));
 
         assertThat(responses).containsExactly(new Response.Refusal());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void congestedBulkConnectionCausesNeitherARefusalNorCopiesOfTheReply(boolean hasQueueSpace) {
+        RpcClient client = startClient(simulation.addMachine("n1").startProcess());
+        SimulatedProcess serverProcess = simulation.addMachine("n2").startProcess();
+        startClient(serverProcess);
+        AtomicBoolean isCongested = new AtomicBoolean(true);
+        List<Object> queuedReplies = new ArrayList<>();
+        Transport transport = (Transport) Proxy.newProxyInstance(
+                Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("isCongested")) {
+                        return isCongested.get();
+                    }
+                    if (method.getName().equals("send") && arguments[1] == Transport.Lane.BULK && isCongested.get()) {
+                        return hasQueueSpace && queuedReplies.add(arguments[2]);
+                    }
+                    return method.invoke(serverProcess.getTransport(), arguments);
+                });
+        new RpcServer(serverProcess.getEnvironment().loop(), transport)
+                .start((_, call) -> call.respond(new Response.TagTotals(0, new byte[0], new long[0], 0)));
+
+        List<Response> responses = new ArrayList<>();
+        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of(), 0);
+        client.sendRequest("n2", request, Long.MAX_VALUE / 2, responses::add);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(responses).isEmpty();
+        assertThat(queuedReplies).hasSize(hasQueueSpace ? 1 : 0);
+
+        isCongested.set(false);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(responses).singleElement().isInstanceOf(Response.TagTotals.class);
     }
 
     private static RpcClient startClient(SimulatedProcess process) {
