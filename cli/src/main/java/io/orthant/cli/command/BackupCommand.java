@@ -35,8 +35,11 @@ public final class BackupCommand implements Runnable {
         }
     }
 
-    static void runOperation(ConnectionOptions connection, String path, String name, String verb) {
-        BackupSummary summary = sendRequest(connection, path, Map.of("name", name), BackupSummary.class);
+    private static void runOperation(ConnectionOptions connection, String path, String name, String verb) {
+        printSummary(sendRequest(connection, path, Map.of("name", name), BackupSummary.class), verb);
+    }
+
+    static void printSummary(BackupSummary summary, String verb) {
         System.out.printf(
                 Locale.ROOT,
                 "%s backup %s of %s: %,d users, %,d pairs, %,d bytes in %,d files.%n",

@@ -1,7 +1,13 @@
 package io.orthant.cli.command;
 
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.PreparedCommand;
 import io.orthant.server.backup.AbandonResult;
+import io.orthant.server.backup.BackupSummary;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,13 +37,32 @@ public final class RestoreCommand implements Runnable {
         if (action.abandonsRestore) {
             abandonRestore();
         } else {
-            BackupCommand.runOperation(connection, "/v1/admin/restore", action.name, "Restored and checked");
+            BackupCommand.printSummary(
+                    sendFencedRequest("/v1/admin/restore", Map.of("name", action.name), BackupSummary.class),
+                    "Restored and checked");
+        }
+    }
+
+    /** The fencing token is older than any later request, so a delayed request cannot undo one. */
+    private <T> T sendFencedRequest(String path, Map<String, Object> fields, Class<T> responseType) {
+        while (true) {
+            Map<String, Object> body = new HashMap<>(fields);
+            body.put("prepare", true);
+            PreparedCommand prepared = BackupCommand.sendRequest(connection, path, body, PreparedCommand.class);
+            body.remove("prepare");
+            body.put("fencing_token", Objects.requireNonNull(prepared.fencingToken()));
+            try {
+                return BackupCommand.sendRequest(connection, path, body, responseType);
+            } catch (OrthantException e) {
+                if (e.getCode() != ErrorCode.STALE_FENCING_TOKEN) {
+                    throw e;
+                }
+            }
         }
     }
 
     private void abandonRestore() {
-        AbandonResult result =
-                BackupCommand.sendRequest(connection, "/v1/admin/restore/abandon", Map.of(), AbandonResult.class);
+        AbandonResult result = sendFencedRequest("/v1/admin/restore/abandon", Map.of(), AbandonResult.class);
         if (result.equals(AbandonResult.ABANDONED)) {
             System.out.println("Abandoned the restore and discarded what it had loaded.");
         } else if (result.equals(AbandonResult.FINISHED)) {

@@ -21,6 +21,7 @@ import io.orthant.server.coordinator.read.ReadVersion;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
@@ -141,7 +142,7 @@ public final class BackupCoordinator {
      * Verifies a backup, loads it into this cluster, which must be empty, and compares the cluster's counts with the
      * manifest. It supersedes a restore that is running or was interrupted.
      */
-    public BackupSummary restoreBackup(String name) {
+    public BackupSummary restoreBackup(String name, CommandOptions options) {
         BackupDirectory directory = new BackupDirectory(root, name);
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
@@ -150,14 +151,19 @@ public final class BackupCoordinator {
                         + view.getIdType().getWireName() + " IDs; restore it into a cluster founded with --id-type "
                         + manifest.idType().getWireName());
             }
-            restores.restoreBackup(new StoredBackup(name, manifest)).join();
+            restores.restoreBackup(new StoredBackup(name, manifest), options).join();
             return manifest.createSummary(name);
         });
     }
 
     /** See {@link RestoreProtocol#abandonRestore}. It needs no backup directory, and does not block. */
-    public CompletableFuture<AbandonResult> abandonRestore() {
-        return restores.abandonRestore();
+    public CompletableFuture<AbandonResult> abandonRestore(CommandOptions options) {
+        return restores.abandonRestore(options);
+    }
+
+    /** See {@link RestoreProtocol#issueFencingToken}. It does not block. */
+    public CompletableFuture<Long> issueFencingToken() {
+        return restores.issueFencingToken();
     }
 
     /** The first call sets {@code version}. A range that is pinned again after a failure must still have those tags. */

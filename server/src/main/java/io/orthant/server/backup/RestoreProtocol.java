@@ -6,6 +6,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.replica.RestoreFence;
 import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.runtime.Environment;
@@ -37,6 +38,11 @@ public final class RestoreProtocol {
     private record Claim(long epoch, List<RestoreFence> fences) {
         long getRestoredEpoch() {
             return fences.stream().mapToLong(RestoreFence::restoredEpoch).max().orElseThrow();
+        }
+
+        /** Returns whether an attempt with an epoch above {@code fencingToken} has closed or opened a range. */
+        boolean hasAttemptAfter(long fencingToken) {
+            return fences.stream().anyMatch(fence -> Math.max(fence.loadingEpoch(), fence.endedEpoch()) > fencingToken);
         }
 
         boolean hasClosedRange() {
@@ -72,9 +78,26 @@ public final class RestoreProtocol {
         this.stepTimeout = stepTimeout;
     }
 
-    /** Restores {@code source} into a cluster that is empty apart from an unfinished restore, which it supersedes. */
+    /** Returns the highest claimed epoch. Every attempt that starts later has a higher one. */
+    public CompletableFuture<Long> issueFencingToken() {
+        return readFences()
+                .thenApply(fences -> fences.stream()
+                        .mapToLong(RestoreFence::claimedEpoch)
+                        .max()
+                        .orElseThrow());
+    }
+
     public CompletableFuture<?> restoreBackup(Source source) {
-        return claimRanges().thenCompose(claim -> {
+        return restoreBackup(source, CommandOptions.ofTimeout(stepTimeout));
+    }
+
+    /**
+     * Restores {@code source} into a cluster that is empty apart from an unfinished restore, which it supersedes.
+     *
+     * @param options its token comes from {@link #issueFencingToken}, and its timeout has no effect
+     */
+    public CompletableFuture<?> restoreBackup(Source source, CommandOptions options) {
+        return claimRanges(options).thenCompose(claim -> {
             List<RestoreFence> committed = claim.listCommittedFences();
             if (!committed.isEmpty()) {
                 return openRanges(claim, claim.getRestoredEpoch()).thenRun(() -> {
@@ -90,9 +113,13 @@ public final class RestoreProtocol {
         });
     }
 
-    /** Ends any restore and opens every range. It discards only data that no client has been able to read or change. */
     public CompletableFuture<AbandonResult> abandonRestore() {
-        return claimRanges()
+        return abandonRestore(CommandOptions.ofTimeout(stepTimeout));
+    }
+
+    /** Ends any restore and opens every range. It discards only data that no client has been able to read or change. */
+    public CompletableFuture<AbandonResult> abandonRestore(CommandOptions options) {
+        return claimRanges(options)
                 .thenCompose(claim -> openRanges(claim, claim.getRestoredEpoch())
                         .thenApply(_ -> {
                             if (!claim.hasClosedRange()) {
@@ -104,22 +131,40 @@ public final class RestoreProtocol {
                         }));
     }
 
-    private CompletableFuture<Claim> claimRanges() {
-        return readFences()
+    private CompletableFuture<Claim> claimRanges(CommandOptions options) {
+        return issueFencingToken()
                 .thenComposeAsync(
-                        fences -> {
-                            long highestEpoch = fences.stream()
-                                    .mapToLong(RestoreFence::claimedEpoch)
-                                    .max()
-                                    .orElseThrow();
+                        highestEpoch -> {
+                            // Only an epoch that was read while the caller waited is below those of its next requests.
+                            if (options.isAbandoned().getAsBoolean()) {
+                                throw new OrthantException(ErrorCode.TRANSPORT, "the client disconnected");
+                            }
+                            if (options.fencingToken() != null && options.fencingToken() < highestEpoch) {
+                                throw createStaleTokenError();
+                            }
                             long epoch = Math.addExact(
                                     highestEpoch, environment.random().nextLong(1, MAX_EPOCH_INCREMENT));
                             return applyStep(epoch, new RestoreStep.Claim())
                                     .thenCompose(_ -> readFences())
                                     .thenApply(claimed -> new Claim(epoch, claimed))
-                                    .thenCompose(this::requireWholeRestore);
+                                    .thenCompose(claim -> claim.hasAttemptAfter(highestEpoch)
+                                            ? repeatOvertakenClaim(options)
+                                            : requireWholeRestore(claim));
                         },
                         environment.loop());
+    }
+
+    /** A delayed claim can have a larger increment than a later attempt, which it must not undo. */
+    private CompletableFuture<Claim> repeatOvertakenClaim(CommandOptions options) {
+        return options.fencingToken() == null
+                ? claimRanges(options)
+                : CompletableFuture.failedFuture(createStaleTokenError());
+    }
+
+    private static OrthantException createStaleTokenError() {
+        return new OrthantException(
+                ErrorCode.STALE_FENCING_TOKEN,
+                "fencing_token: another request to restore, or to abandon a restore, has come after it");
     }
 
     private CompletableFuture<Claim> requireWholeRestore(Claim claim) {

@@ -16,8 +16,16 @@ public final class BackupEndpoints {
         return List.of(
                 createCommand("backup", backups::createBackup),
                 createCommand("backup/verify", backups::verifyBackup),
-                createCommand("restore", backups::restoreBackup),
-                ClusterEndpoints.createCommand("restore/abandon", (_, _) -> backups.abandonRestore()));
+                ClusterEndpoints.createFencedCommand(
+                        _ -> backups.issueFencingToken(),
+                        "restore",
+                        (parameters, options) -> CompletableFuture.completedFuture(
+                                backups.restoreBackup(parameters.require(Fields.NAME), options)),
+                        Fields.NAME),
+                ClusterEndpoints.createFencedCommand(
+                        _ -> backups.issueFencingToken(),
+                        "restore/abandon",
+                        (_, options) -> backups.abandonRestore(options)));
     }
 
     private static Endpoint createCommand(String name, Function<String, BackupSummary> operation) {

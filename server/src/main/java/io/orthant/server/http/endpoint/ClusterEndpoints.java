@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +133,16 @@ public final class ClusterEndpoints {
                 admin, name, (parameters, options) -> command.apply(parameters.require(NODE_ID), options), NODE_ID);
     }
 
-    /** With {@code prepare}, the endpoint changes nothing, and returns the {@code fencing_token} for the command. */
     static Endpoint createFencedCommand(ClusterAdmin admin, String name, FencedCommand command, Field<?>... fields) {
+        return createFencedCommand(admin::issueFencingToken, name, command, fields);
+    }
+
+    /** With {@code prepare}, the endpoint changes nothing, and returns the {@code fencing_token} for the command. */
+    static Endpoint createFencedCommand(
+            Function<Duration, CompletableFuture<? extends @Nullable Long>> issueToken,
+            String name,
+            FencedCommand command,
+            Field<?>... fields) {
         return Endpoint.ofApi(
                 "/admin/" + name,
                 Role.ADMIN,
@@ -145,7 +154,8 @@ public final class ClusterEndpoints {
                     Parameters parameters = request.getParameters();
                     Duration timeout = request.getTimeout(DEFAULT_ADMIN_TIMEOUT);
                     return parameters.getOrDefault(Fields.PREPARE, false)
-                            ? admin.issueFencingToken(timeout)
+                            ? issueToken
+                                    .apply(timeout)
                                     .thenApply(token -> new PreparedCommand(token == null ? null : token.toString()))
                             : command.start(
                                     parameters,
