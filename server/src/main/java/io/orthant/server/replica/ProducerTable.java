@@ -225,6 +225,12 @@ final class ProducerTable {
         return producer == null ? 1 : Long.compare(sequence, producer.sequence());
     }
 
+    /** Returns whether the producer's last sequence is {@code sequence}, and was recorded before {@code endClockMillis}. */
+    boolean hasSequenceBefore(String producerId, long sequence, long endClockMillis) {
+        Producer producer = findProducer(producerId);
+        return producer != null && producer.sequence() == sequence && producer.clockMillis() < endClockMillis;
+    }
+
     /** Returns false, and records nothing, if the producer is new and the table has {@code maxProducerCount} entries. */
     boolean recordSequence(String producerId, long sequence, int maxProducerCount) {
         if (producerCount.get() >= maxProducerCount && !hasProducer(producerId)) {

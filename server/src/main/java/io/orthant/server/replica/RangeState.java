@@ -135,6 +135,9 @@ final class RangeState {
         if (entry.configuration() != null) {
             descriptor = new RangeDescriptor(descriptor.interval(), entry.configuration());
         }
+        if (command != null && ConversionClock.isPending(metadata)) {
+            recordConversionClock(entry);
+        }
         return switch (command) {
             case null -> DONE;
             case Command.ApplyWrite applyWrite -> applyWrite(applyWrite);
@@ -147,6 +150,15 @@ final class RangeState {
             case Command.CompareDigests() ->
                 new Result.DigestDue(store.getVersion().retain(), createTagImage(descriptor));
         };
+    }
+
+    private void recordConversionClock(Entry entry) {
+        Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        if (decoded instanceof Command.ApplyWrite || decoded instanceof Command.AdvanceClock) {
+            // Separates the records of the two releases even if the leader has measured no time.
+            advanceClock(1);
+            metadata = ConversionClock.writeClock(metadata, producers.getClockMillis());
+        }
     }
 
     private void advanceClock(long elapsedMillis) {
@@ -243,6 +255,9 @@ final class RangeState {
             store.apply(UpdateBatch.wrap(batch));
         }
         metadata = next.mergeInto(metadata);
+        if (!fence.isOpen() && next.isOpen()) {
+            metadata = RestoreFence.writeOpeningClock(metadata, producers.getClockMillis());
+        }
         return DONE;
     }
 

@@ -288,6 +288,13 @@ final class Replica implements LocalReplica {
         Leadership current = updateLeadership();
         if (current == null) {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
+            return;
+        }
+        Outcome refusal = write.operation() instanceof Operation.ChangeTags
+                ? ConversionClock.findRefusal(write, getView(), getApplier().getProducers())
+                : null;
+        if (refusal != null) {
+            callback.onOutcome(refusal, 0);
         } else {
             current.proposer().proposeWrite(write, callback);
         }

@@ -132,6 +132,8 @@ final class ReplicaLoader {
             if (!tryConvertFiles(replica, convertedName)) {
                 return;
             }
+            image = ConversionClock.markPending(image);
+            replica.image = image;
             files.add(openFile(convertedName));
         } else {
             for (StoredFile file : image.files()) {

@@ -24,6 +24,7 @@ public record RestoreFence(long claimedEpoch, long endedEpoch, long loadingEpoch
 
     private static final String LOADING_KEY = "restore/loading";
     private static final String RESTORED_KEY = "restore/restored";
+    private static final String OPENING_CLOCK_KEY = "restore/opening-clock";
 
     /** In the order of the components. They are stored, so a change needs a migration. A value of 0 has no key. */
     private static final List<String> KEYS =
@@ -36,6 +37,17 @@ public record RestoreFence(long claimedEpoch, long endedEpoch, long loadingEpoch
 
     public static long readRestoredEpoch(Map<String, String> metadata) {
         return readValue(metadata, RESTORED_KEY);
+    }
+
+    /** Returns the range's clock when a restore last opened it, or 0. No client could add to a tag while it was closed. */
+    public static long readOpeningClock(Map<String, String> metadata) {
+        return readValue(metadata, OPENING_CLOCK_KEY);
+    }
+
+    static Map<String, String> writeOpeningClock(Map<String, String> metadata, long clockMillis) {
+        Map<String, String> changed = new TreeMap<>(metadata);
+        changed.put(OPENING_CLOCK_KEY, Long.toString(clockMillis));
+        return Collections.unmodifiableMap(changed);
     }
 
     public static RestoreFence fromMetadata(Map<String, String> metadata) {

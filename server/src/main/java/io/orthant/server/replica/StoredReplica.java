@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A replica as a start finds it in the shared log, and its state once the files are loaded. */
 final class StoredReplica {
     final int replicaId;
-    final RangeImage image;
+    RangeImage image;
     final RaftLog log;
     HardState hardState;
     /** By file name; empty if the image is from a log before version 3. */

@@ -3,20 +3,29 @@ package io.orthant.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.backup.RestoreProtocol;
+import io.orthant.server.coordinator.read.IdleTimes;
+import io.orthant.server.node.NodeCore;
 import io.orthant.server.placement.CommandOptions;
+import io.orthant.server.replica.RestoreStep;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A restore or abandonment whose caller has given up, and has sent another one through another node. */
+/** Restores and abandonments that are slow, or that are delayed past a request through another node. */
 class RestoreOrderScenarioTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final SimulatedCluster cluster = createCluster();
     private final Simulation simulation = cluster.getSimulation();
-    private final String entryNodeId = cluster.getNodes().stream().filter(node -> node.findReplica(0) == null).findFirst().orElseThrow().getNodeId();
+    private final String entryNodeId = cluster.getNodes().stream()
+            .filter(node -> node.findReplica(0) == null)
+            .findFirst()
+            .orElseThrow()
+            .getNodeId();
     private final RestoreProtocol earlier = createProtocol(entryNodeId);
     private final RestoreProtocol later = createProtocol(cluster.findLeader(0).getNodeId());
 
@@ -36,7 +45,7 @@ class RestoreOrderScenarioTest {
         CommandOptions options = new CommandOptions(TIMEOUT, awaitResult(earlier.issueFencingToken()), () -> false);
         PendingSource source = new PendingSource();
         CompletableFuture<?> restore = later.restoreBackup(source);
-        simulation.runFor(Duration.ofMillis(1000));
+        simulation.runFor(Duration.ofSeconds(1));
 
         assertThatThrownBy(() -> awaitResult(earlier.abandonRestore(options))).hasMessageContaining("fencing_token");
         source.loadResult.complete(null);
@@ -53,8 +62,9 @@ class RestoreOrderScenarioTest {
             CommandOptions options = new CommandOptions(TIMEOUT, awaitResult(earlier.issueFencingToken()), () -> {
                 simulation
                         .getNetwork()
-                        .setInterceptor((sender, _, _) ->
-                                sender.equals(entryNodeId) ? Duration.ofSeconds(2).toNanos() : 0);
+                        .setInterceptor((sender, _, _) -> sender.equals(entryNodeId)
+                                ? Duration.ofSeconds(2).toNanos()
+                                : 0);
                 return false;
             });
             CompletableFuture<?> restore = earlier.restoreBackup(source, options);
@@ -64,8 +74,27 @@ class RestoreOrderScenarioTest {
 
             assertThatThrownBy(() -> awaitResult(restore)).hasMessageContaining("another request to restore");
             assertThat(source.isLoadStarted).isFalse();
-            simulation.runFor(Duration.ofMillis(3000));
+            simulation.runFor(Duration.ofSeconds(3));
         }
+    }
+
+    @Test
+    void idleTimeOfRestoredTagsStartsWhenTheRangeOpens() {
+        NodeCore core = cluster.getNode(entryNodeId).findCore();
+        PendingSource source = new PendingSource();
+        CompletableFuture<?> restore = later.restoreBackup(source);
+        simulation.runFor(Duration.ofSeconds(1));
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "t:a", IdSet.of(1))
+                .build();
+        awaitResult(core.getWrites().applyRestoreStep(source.epoch, new RestoreStep.Load(batch.getBytes()), TIMEOUT));
+        simulation.runFor(Duration.ofSeconds(75));
+        source.loadResult.complete(null);
+        awaitResult(restore);
+        simulation.runFor(Duration.ofSeconds(25));
+
+        IdleTimes times = awaitResult(core.getQueries().readIdleTimes("t:", "t:", TIMEOUT.toMillis()));
+        assertThat(times.secondsByTag().get("t:a")).isBetween(10L, 25L);
     }
 
     private static SimulatedCluster createCluster() {
@@ -90,6 +119,7 @@ class RestoreOrderScenarioTest {
     private static final class PendingSource implements RestoreProtocol.Source {
         final CompletableFuture<Void> loadResult = new CompletableFuture<>();
         boolean isLoadStarted;
+        long epoch;
 
         @Override
         public long getBackupHash() {
@@ -104,6 +134,7 @@ class RestoreOrderScenarioTest {
         @Override
         public CompletableFuture<?> loadBackup(long epoch) {
             isLoadStarted = true;
+            this.epoch = epoch;
             return loadResult;
         }
     }

@@ -47,7 +47,8 @@ public record WriteOptions(@Nullable String producerId, long sequence, Duration 
         return new OrthantException(
                 ErrorCode.CONFLICT,
                 "sequence " + sequence + " of producer_id " + TagNames.describe(String.valueOf(producerId))
-                        + " is stale: a request with a higher sequence has already been applied");
+                        + " is stale: a request with a higher sequence has already been applied, or release 0.1.0"
+                        + " has applied a save or drop with this sequence to some or all ranges");
     }
 
     private static boolean isForbiddenType(int characterType) {

@@ -172,8 +172,10 @@ final class CompiledJobs {
                 .streamTags(job.arguments().getFirst(), job.arguments().getLast())
                 .limit(job.getValueCount())
                 .toList();
+        long openSeconds = (view.clockMillis() - RestoreFence.readOpeningClock(view.metadata())) / 1000;
         for (int index = 0; index < keys.size(); index++) {
-            values[offset + index] = view.data().getIdleSeconds(keys.get(index), view.clockMillis());
+            values[offset + index] =
+                    Math.min(openSeconds, view.data().getIdleSeconds(keys.get(index), view.clockMillis()));
         }
         return keys.stream().map(TagKey::toString).toList();
     }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class DelegateHedgeRuleTest {
     private static final List<String> DELEGATE_NODE_IDS = List.of("n1", "n2", "n3");
 
-    private final Simulation simulation = new Simulation(1, new RecordCodec(ReadMessages.TYPES));
+    private final Simulation simulation = new Simulation(1, RecordCodec.createExtensible(ReadMessages.TYPES));
     private final RpcClient rpc = startNode("root");
     private final HedgePolicy policy =
             new HedgePolicy(rpc, new DelegateHedgeRule(rpc.getDetector()), new SimpleMeterRegistry());

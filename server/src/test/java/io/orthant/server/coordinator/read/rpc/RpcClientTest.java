@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RpcClientTest {
-    private final Simulation simulation = new Simulation(1, new RecordCodec(ReadMessages.TYPES));
+    private final Simulation simulation = new Simulation(1, RecordCodec.createExtensible(ReadMessages.TYPES));
 
     @Test
     void unhedgedRequestReachesANodeThatWasSilentEarlier() {
