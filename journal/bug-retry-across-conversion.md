@@ -18,4 +18,4 @@ The retry gets 409 and changes nothing.
 **Cost.** Such a retry fails even if the request was complete, since 0.1.0 did not record that. One metadata key, `conversion/clock`, and no format change.
 Data that commit 69a9d54 has converted has no mark; its records expire 25 hours after that upgrade.
 
-**Test.** `ClusterMigrationTest.dropWithTheLastSequenceOfTheReleaseIsNotAppliedAgain`.
+**Test.** `ConversionRetryTest`.

@@ -1,10 +1,7 @@
 package io.orthant.testkit.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.bitmap.expression.TagSet;
-import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.node.WireFormat;
 import io.orthant.server.placement.PlacementOptions;
@@ -25,11 +22,6 @@ import org.junit.jupiter.api.Test;
 /** Release 0.1.0 wrote the directories. The system range is on n1 to n3, and both data ranges are on n3 to n5. */
 class ClusterMigrationTest {
     private static final Duration START_TIME = Duration.ofSeconds(20);
-
-    /** The producer that added the users. */
-    private static final String PRODUCER_ID = "39kg5gjd3dmz0myonadab-0";
-
-    private static final long LAST_SEQUENCE = 1;
 
     private final Simulation simulation = new Simulation(1, WireFormat.CODEC);
     private final Map<String, SimulatedMachine> machines = new TreeMap<>();
@@ -75,31 +67,6 @@ class ClusterMigrationTest {
         startNodes(true, "n3");
 
         assertThat(cores.values()).allMatch(core -> core.getReplicas().isStarted());
-    }
-
-    /** A range records a producer's drop as it records an update, so the archives' last update stands for one. */
-    @Test
-    void dropWithTheLastSequenceOfTheReleaseIsNotAppliedAgain() {
-        String[] nodeIds = machines.keySet().toArray(String[]::new);
-        startNodes(false, nodeIds);
-        assertThatThrownBy(() -> dropTag(LAST_SEQUENCE)).hasMessageContaining("release 0.1.0");
-
-        machines.values().forEach(SimulatedMachine::cutPower);
-        startNodes(false, nodeIds);
-        assertThatThrownBy(() -> dropTag(LAST_SEQUENCE)).hasMessageContaining("release 0.1.0");
-        assertThat(MigrationCrashTest.countUsers(cores.get("n5").getReplicas(), "registered"))
-                .isEqualTo(40_000);
-
-        dropTag(LAST_SEQUENCE + 1);
-        dropTag(LAST_SEQUENCE + 1);
-        assertThat(MigrationCrashTest.countUsers(cores.get("n5").getReplicas(), "registered"))
-                .isZero();
-    }
-
-    private void dropTag(long sequence) {
-        simulation.awaitResult(cores.get("n5")
-                .getTagOperations()
-                .dropTags(TagSet.ofName("registered"), new WriteOptions(PRODUCER_ID, sequence, START_TIME)));
     }
 
     private void startNodes(boolean acceptsDataLoss, String... nodeIds) {
