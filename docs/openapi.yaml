@@ -657,7 +657,7 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
               required: [name]
               properties:
                 name: { type: string }
@@ -666,7 +666,11 @@ paths:
           description: Success.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/BackupSummary" }
+              schema:
+                oneOf:
+                  - { $ref: "#/components/schemas/BackupSummary" }
+                  - allOf: [{ $ref: "#/components/schemas/PreparedCommand" }]
+                    required: [fencing_token]
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/restore/abandon:
@@ -681,15 +685,16 @@ paths:
         content:
           application/json:
             schema:
-              allOf: [{ $ref: "#/components/schemas/CommonFields" }]
+              allOf: [{ $ref: "#/components/schemas/FencedFields" }]
       responses:
         "200":
           description: Success.
           content:
             application/json:
               schema:
+                description: Has `outcome`, or only `fencing_token` if the request has `prepare`.
+                allOf: [{ $ref: "#/components/schemas/PreparedCommand" }]
                 type: object
-                required: [outcome]
                 properties:
                   outcome:
                     type: string
