@@ -42,7 +42,11 @@ def connect() -> Iterator[Callable[..., Client]]:
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                if "Content-Length" in self.headers:
+                    body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                else:
+                    body = list(iter(self.rfile.readline, b"0\r\n"))
+                    self.rfile.readline()
                 for block in respond(next(numbers), self.path, body):
                     self.wfile.write(block)
 
@@ -65,6 +69,17 @@ def test_reports_no_refusal_after_an_attempt_that_may_apply(connect: Callable[..
     assert failure.value.failed_ranges == UNKNOWN_EVERYWHERE
     with pytest.raises(UnknownTagError):
         client.save_tag("a", "x")
+
+
+def test_continues_after_a_node_that_rejects_the_whole_request(connect: Callable[..., Client], tmp_path: Path) -> None:
+    rejection = {"code": "range_unavailable", "failed_ranges": [{"from_id": 0, "to_id": None, "outcome": "rejected"}]}
+    responses = [(503, rejection), (200, {"update_count": 1}), (503, rejection), (401, {"code": "unauthenticated"})]
+    client = connect(lambda number, path, body: iter([encode_response(*responses[number - 1])]))
+    (tmp_path / "ids.txt").write_text("1\n")
+    assert client.import_file(tmp_path / "ids.txt", tag="a") == 1
+    with pytest.raises(OrthantError) as failure:
+        client.add_users("a", [1])
+    assert failure.value.code == "unauthenticated"
 
 
 def test_refused_hedge_waits_for_the_first_attempt(

@@ -31,6 +31,8 @@ from .errors import (
 _GRACE_SECONDS = 0.5
 # When this many nodes refuse a query, the cause is in the cluster, and the caller should learn it promptly.
 _MAX_REFUSALS = 3
+# The answer of a node that is starting or cut off.
+_REJECTED_EVERYWHERE = [FailedRange(0, None, "rejected")]
 # A third attempt covers a hedge that was sent to another failed node.
 _MAX_CONCURRENT_ATTEMPTS = 3
 _MIN_BACKOFF_SECONDS = 0.02
@@ -230,7 +232,9 @@ class _Call:
             raise self._create_final_error()
         if isinstance(error, TransportError):
             endpoint.suspect()
-        is_not_applied = isinstance(error, OverloadedError | ConnectError)
+        is_not_applied = (
+            isinstance(error, OverloadedError | ConnectError) or error.failed_ranges == _REJECTED_EVERYWHERE
+        )
         if self._request.kind is Kind.COMMAND and not is_not_applied:
             raise error
         # An error that says "nothing was applied" must not hide a partial write.

@@ -197,6 +197,11 @@ final class AdminClient implements ClusterAdmin {
     }
 
     @Override
+    public boolean isMetadataCurrent() {
+        return sync.isMetadataCurrent();
+    }
+
+    @Override
     public CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount) {
         long startNanos = environment.loop().getNanoTime();
         return runAsMember(() -> byteCount >= ImportGrid.MIN_IMPORT_BYTES

@@ -97,6 +97,9 @@ public interface ClusterAdmin {
      */
     CompletableFuture<Void> fetchMetadata();
 
+    /** Returns whether the controller has confirmed this node's metadata within the last seconds. Any thread may call it. */
+    boolean isMetadataCurrent();
+
     /**
      * Announces that about {@code byteCount} bytes of bulk data follow for {@code interval}, so that ranges are cut and
      * placed while they are empty. Completes at once if no range needs cutting. Never fails: if placement stalls,

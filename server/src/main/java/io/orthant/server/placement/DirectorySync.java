@@ -43,6 +43,9 @@ final class DirectorySync {
     /** A report lists every range that the node leads, so larger reports follow each other more slowly. */
     private static final long CHANGE_DELAY_NANOS_PER_RANGE = TimeUnit.MICROSECONDS.toNanos(200);
 
+    /** Outlasts an election, and ends before the creation of a token stops waiting for this node. */
+    private static final long MIN_METADATA_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
     /** A new peer sends its whole directory, so a peer that answers is kept for this many pulls. */
     private static final int PULLS_PER_PEER = 10;
 
@@ -72,6 +75,9 @@ final class DirectorySync {
     /** A controller has counted this process as a member, so a removal of its node ID means this very process. */
     private boolean wasAdmitted;
 
+    /** Until when the metadata of the controller's last reply counts as current. */
+    private volatile long metadataExpiryNanos;
+
     private boolean hasLoggedRemoval;
     private @Nullable IdInterval pendingRefresh;
     private boolean isRefreshScheduled;
@@ -87,6 +93,7 @@ final class DirectorySync {
         this.directory = directory;
         this.membership = membership;
         this.rangeReports = rangeReports;
+        metadataExpiryNanos = environment.loop().getNanoTime();
     }
 
     static long getReportPeriodNanos(int nodeCount) {
@@ -106,6 +113,11 @@ final class DirectorySync {
 
     boolean isControllerReachable() {
         return hasControllerAnsweredWithin(2);
+    }
+
+    /** See {@link ClusterAdmin#isMetadataCurrent}. */
+    boolean isMetadataCurrent() {
+        return environment.loop().getNanoTime() - metadataExpiryNanos < 0;
     }
 
     boolean hasControllerAnsweredWithin(int reportPeriodCount) {
@@ -227,6 +239,8 @@ final class DirectorySync {
         directory.mergeDelta(reply.delta());
         unansweredPeriodCount = 0;
         controllerNodeCount = reply.nodeCount();
+        metadataExpiryNanos = environment.loop().getNanoTime()
+                + Math.max(MIN_METADATA_VALIDITY_NANOS, 2 * getReportPeriodNanos(controllerNodeCount));
         if (!directory.isRemoved(environment.nodeId())) {
             wasAdmitted = true;
         } else if ((wasAdmitted || !membership.hasJoinedEmpty()) && !hasLoggedRemoval) {

@@ -37,8 +37,8 @@ public final class TokenRegistry {
     /** Every node receives all metadata, so it must stay small. */
     private static final int MAX_TOKEN_COUNT = 1000;
 
-    /** A node that misses a creation only refuses the token for a moment. */
-    private static final Duration CREATION_STORE_TIMEOUT = Duration.ofSeconds(1);
+    /** By then a node that is cut off no longer takes its metadata for current, so it does not call the token invalid. */
+    private static final Duration CREATION_STORE_TIMEOUT = Duration.ofSeconds(3);
 
     private static final Duration REVOCATION_STORE_TIMEOUT = Duration.ofSeconds(3);
     private static final int TOKEN_BYTES = 32;
@@ -96,6 +96,12 @@ public final class TokenRegistry {
         // The lookup's timing depends on the hash only, which tells nothing about a valid token.
         String hash = hashToken(token);
         return gossip.isRevoked(hash) ? null : getTable().getPrincipalsByHash().get(hash);
+    }
+
+    /** Returns false for a valid token, and for an unknown one that may be newer than this node's metadata. */
+    public boolean isKnownInvalid(String token) {
+        // The metadata is read last, since the reply that makes it current may also bring the token.
+        return gossip.isRevoked(hashToken(token)) || (admin.isMetadataCurrent() && findPrincipal(token) == null);
     }
 
     public List<Principal> listPrincipals() {

@@ -252,6 +252,8 @@ class SecurityTest {
     @Test
     void restartedNodeKnowsTokensWithoutAnyOtherNode() {
         ApiClient client = createClient("durable", "count");
+        ApiClient revoked = createClient("revoked-before-restart", "count");
+        revokeToken("n1", "revoked-before-restart").expectSuccess();
         cluster.getNodeIds().forEach(cluster::killNode);
         cluster.startNode("n1");
         try {
@@ -262,11 +264,18 @@ class SecurityTest {
                     return false;
                 }
             });
+            // The other nodes may have created this token, and a 401 would keep a client from asking them.
+            admin.withToken("orthant_newer").get("/v1/identity").expectProblem(503, "range_unavailable", "unknown");
+            revoked.get("/v1/identity").expectProblem(401, "unauthenticated", "revoked");
         } finally {
             cluster.startNode("n2");
             cluster.startNode("n3");
             cluster.awaitReplication();
         }
+        Waits.waitUntil(
+                "n1 refuses a wrong token",
+                TIMEOUT,
+                () -> admin.withToken("orthant_wrong").get("/v1/identity").status() == 401);
     }
 
     @Test

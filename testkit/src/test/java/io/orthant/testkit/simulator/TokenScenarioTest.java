@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations that race with other changes, or that some of five nodes miss. */
@@ -66,6 +68,27 @@ class TokenScenarioTest {
                         new CommandOptions(TIMEOUT, fencingToken, () -> false));
 
         assertThat(awaitErrorCode(creation)).isEqualTo(ErrorCode.STALE_FENCING_TOKEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutOffNodeDoesNotCallANewerTokenInvalid(boolean isControllerCutOff) {
+        SimulatedNode cutOffNode = isControllerCutOff ? controller : target;
+        TokenRegistry tokens = cutOffNode.findCore().getTokens();
+        revokeToken(NAME);
+        assertThat(tokens.isKnownInvalid("wrong")).isTrue();
+        simulation.getNetwork().isolateNode(cutOffNode.getNodeId());
+
+        simulation.awaitResult(addToken(minority.getLast(), "newer", "newer-secret"));
+
+        assertThat(tokens.findPrincipal("newer-secret")).isNull();
+        assertThat(tokens.isKnownInvalid("newer-secret")).isFalse();
+        assertThat(tokens.isKnownInvalid(TOKEN)).isTrue();
+        assertThat(minority.getLast().findCore().getTokens().isKnownInvalid("wrong"))
+                .isTrue();
+        simulation.getNetwork().healLinks();
+        simulation.waitUntil(() -> tokens.isKnownInvalid("wrong"), TIMEOUT);
+        assertThat(tokens.findPrincipal("newer-secret")).isNotNull();
     }
 
     @Test

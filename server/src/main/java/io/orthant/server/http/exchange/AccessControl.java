@@ -48,8 +48,10 @@ public final class AccessControl {
         String token = findBearerToken(headers);
         Principal principal = tokens.findPrincipal(token);
         if (principal == null) {
-            // Clients give up after a 401, and the token may have been created while this node was down.
-            if (token != null && awaitFreshness(endpoint).state() != Future.State.SUCCESS) {
+            // Clients give up after a 401, and the token may have been created while this node was down or cut off.
+            if (token != null
+                    && !endpoint.path().equals(INIT_PATH)
+                    && (awaitFreshness(endpoint).state() != Future.State.SUCCESS || !tokens.isKnownInvalid(token))) {
                 throw createUnavailableError(
                         endpoint, "the token is unknown or revoked, or this node has not received it yet");
             }
