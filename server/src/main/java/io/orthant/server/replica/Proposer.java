@@ -6,8 +6,8 @@ import io.orthant.bitmap.storage.TagNameUsage;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
+import io.orthant.server.replica.LimitExchange.Limits;
 import io.orthant.server.replica.LocalReplica.WriteCallback;
-import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
@@ -85,7 +85,7 @@ final class Proposer {
     void proposeWrite(Write write, WriteCallback callback) {
         int maxProducerCount = ProducerTable.getMaxProducerCount(write);
         Write fence = ImportLanes.createFence(write);
-        LimitReport limits = combineLimits();
+        Limits limits = combineLimits();
 
         // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
         IdInterval interval = term.getDescriptor().interval();
@@ -109,20 +109,25 @@ final class Proposer {
     }
 
     private void proposeIfTagsFit(
-            Write write, @Nullable Write fence, int maxProducerCount, LimitReport limits, WriteCallback callback) {
+            Write write, @Nullable Write fence, int maxProducerCount, Limits limits, WriteCallback callback) {
         // The cluster of a backup may have exceeded the limits for clients.
         boolean isRestore = write.operation() instanceof Operation.Restore;
         long freeTagBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagBytes();
         long freeReferenceBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagReferenceBytes();
         TagBudget tags = memory.getTagBudget();
-        long tagBytes = tags.estimateNewBytes(write.operation(), freeTagBytes);
+        long shareBytes = isRestore ? freeTagBytes : limits.tagShareBytes();
+        long usableBytes = isRestore ? freeTagBytes : limits.usableTagBytes();
+        long tagBytes = tags.estimateNewBytes(write.operation(), freeTagBytes, Math.min(shareBytes, usableBytes));
+        if (tagBytes > shareBytes && tagBytes <= freeTagBytes) {
+            memory.getLimitExchange().requestTagClaim(term.raft().getLog().getLatestConfiguration());
+        }
         RowDemand rows = rowLimit.findAdmissibleDemand(write, term.applier().getView());
         if (tagBytes > freeTagBytes
                 || !TagBudget.admitsReferences(
                         write.operation(), term.applier().getView().data(), freeReferenceBytes)) {
             tags.recordRefusal();
             callback.onOutcome(Outcome.TAG_LIMIT, 0);
-        } else if (rows == null || (tagBytes > 0 && tags.getReservedBytes() + tagBytes > freeTagBytes)) {
+        } else if (rows == null || (tagBytes > 0 && tags.getReservedBytes() + tagBytes > usableBytes)) {
             callback.onOutcome(Outcome.BUSY, 0);
         } else {
             tags.reserveBytes(tagBytes);
@@ -255,7 +260,7 @@ final class Proposer {
                         : table.hasUnsharedRecord(write.producerId()));
     }
 
-    private LimitReport combineLimits() {
+    private Limits combineLimits() {
         return memory.getLimitExchange().combineReports(term.raft().getLog().getLatestConfiguration(), leader);
     }
 

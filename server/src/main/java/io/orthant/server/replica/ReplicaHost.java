@@ -33,6 +33,7 @@ import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.ReplicaMessages.StateDigestReport;
+import io.orthant.server.replica.ReplicaMessages.TagClaimRequest;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
@@ -167,6 +168,8 @@ public final class ReplicaHost implements ReplicaRegistry {
         });
         registerHandler(RecoveryReply.class, surveyor::handleReply);
         registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
+        registerHandler(
+                TagClaimRequest.class, (nodeId, _) -> memory.getLimitExchange().handleTagClaimRequest(nodeId));
         transport.register(RebootWaitReport.class, rebootWaitNotices::recordReport);
         transport.addDisconnectListener(this::handleDisconnect);
         ConversionBarrier barrier =

@@ -22,6 +22,7 @@ public final class ReplicaMessages {
             RecoveryMessages.RecoveryRequest.class,
             RecoveryMessages.RecoveryReply.class,
             LimitReport.class,
+            TagClaimRequest.class,
             RebootWaitReport.class,
             RemovalQuery.class,
             RemovalUnknown.class,
@@ -79,19 +80,27 @@ public final class ReplicaMessages {
     public record StateDigestReport(long rangeId, long index, int replicaId, long digest) {}
 
     /**
-     * What the sender has space for. It is sent only near a limit, and once afterwards.
+     * What the sender has space for. It is sent only near a limit or with several leaders, and once afterwards.
      *
      * @param producerUsagePercent 100 at the limit for new producers
      * @param freeTagBytes the heap that further tag names may take
      * @param freeTagReferenceBytes the heap that further references of ranges to tag names may take
      * @param freeTagRecoveryBytes the heap that the names and references of a restore may take
+     * @param leaderCount the nodes that lead the sender's ranges, and share {@code freeTagBytes}
+     * @param tagClaimantNodeId the leader that has asked for all of {@code freeTagBytes}; no other may create names
      */
     public record LimitReport(
             boolean isDiskLow,
             int producerUsagePercent,
             long freeTagBytes,
             long freeTagReferenceBytes,
-            long freeTagRecoveryBytes) {}
+            long freeTagRecoveryBytes,
+            int leaderCount,
+            @Nullable String tagClaimantNodeId,
+            boolean isTagClaimGranted) {}
+
+    /** The sender leads a range with a write whose new tag names exceed its share. See {@link TagClaim}. */
+    public record TagClaimRequest() {}
 
     /**
      * The sender has converted its segment files of release 0.1.0, and repeats this until it may rewrite its log.

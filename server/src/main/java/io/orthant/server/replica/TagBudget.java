@@ -28,7 +28,7 @@ final class TagBudget {
     /** An update with a name takes at least 4 bytes of a batch, and a replace stores the name twice. */
     private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagNameUsage.OVERHEAD_BYTES / 4 + 1);
 
-    /** The three leaders of a replica group may fill the same free space at once, and a rebuilt or restored node must hold the result. */
+    /** A node that lags, or follows a leader of an earlier release, can exceed its limit, and a rebuilt or restored node must hold the result. */
     private static final int SNAPSHOT_LIMIT_FACTOR = 3;
 
     private static final int MAX_REFERENCE_BYTES_PER_BATCH_BYTE = TagNameUsage.REFERENCE_BYTES / 4 + 1;
@@ -112,13 +112,13 @@ final class TagBudget {
 
     /**
      * Returns an upper bound of the heap of the names that {@code operation} creates. If the result and the reservations
-     * exceed half of {@code freeBytes}, it counts only names that are new; it stops counting above {@code freeBytes}.
+     * exceed {@code shareBytes} or half of {@code freeBytes}, it counts only names that are new; it stops counting above {@code freeBytes}.
      */
-    long estimateNewBytes(Operation operation, long freeBytes) {
+    long estimateNewBytes(Operation operation, long freeBytes, long shareBytes) {
         byte[] batch = operation.findBatch();
         if (batch != null) {
             long maxBytes = (long) batch.length * MAX_BYTES_PER_BATCH_BYTE;
-            if (reservedBytes + maxBytes <= freeBytes / 2) {
+            if (reservedBytes + maxBytes <= Math.min(shareBytes, freeBytes / 2)) {
                 return maxBytes;
             }
         }

@@ -13,9 +13,9 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The names have 250 bytes, so the followers' limit of 16 MiB is about 40,000 tags. The leader's is twice that. */
 class TagLimitTest extends AdmissionFixture {
@@ -75,7 +75,7 @@ class TagLimitTest extends AdmissionFixture {
         simulation.runFor(Duration.ofSeconds(1));
 
         // Space for 900 references. Filling the real limit takes half a minute.
-        LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 4_500, Long.MAX_VALUE);
+        LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 4_500, Long.MAX_VALUE, 1, null, false);
         processes.get("n3").getTransport().send("n1", Transport.Lane.INTERACTIVE, report);
 
         assertThat(proposeSplit(5)).isEqualTo(Outcome.BUSY);
@@ -120,15 +120,11 @@ class TagLimitTest extends AdmissionFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void concurrentLeadersKeepAFollowerWithinItsLimit() {
-        split(1);
-        addUsers(1, 1);
-        simulation.runFor(Duration.ofSeconds(1));
-        hosts.get("n1").findReplica(1).transferLeadership("n2");
-        simulation.waitUntil(() -> hosts.get("n2").findReplica(1).isLeader(), TIMEOUT);
+        splitLeaders();
         // Above half of its limit, n3 reports its free space to both leaders.
-        assertThat(addTags("base:", 0, 24_000)).isEqualTo(Outcome.DONE);
+        assertThat(addTags("base:", 0, 16_000)).isEqualTo(Outcome.DONE);
+        assertThat(addTags("base:", 16_000, 8_000)).isEqualTo(Outcome.DONE);
         simulation.runFor(Duration.ofSeconds(5));
 
         CompletableFuture<Outcome> left = startOperation("n1", 0, createUpdate(Kind.ADD, "left:", 0, 12_000));
@@ -143,6 +139,66 @@ class TagLimitTest extends AdmissionFixture {
                         .count())
                 .as("tags on n3")
                 .isLessThan(41_000);
+    }
+
+    @Test
+    void oneOfTwoConcurrentWritesThatEachFitSucceeds() {
+        splitLeaders();
+        assertThat(addTags("base:", 0, 16_000)).isEqualTo(Outcome.DONE);
+        assertThat(addTags("base:", 16_000, 8_000)).isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(retryOnBothLeaders("left:", "right:", 12_000)).containsExactly(Outcome.DONE, Outcome.TAG_LIMIT);
+    }
+
+    @Test
+    void concurrentLeadersKeepAnEmptyNodeWithinItsLimit() {
+        splitLeaders();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        // n2 exceeds its share of its own heap, and n1 must then wait although its own share suffices.
+        CompletableFuture<Outcome> right =
+                startOperation("n2", 1, createUpdate(Kind.ADD, "right:", 0, 30_000, CHUNK_SIZE));
+        assertThat(awaitOutcome(right)).isEqualTo(Outcome.BUSY);
+        simulation.runFor(Duration.ofMillis(150));
+
+        assertThat(retryOnBothLeaders("left:", "right:", 30_000))
+                .containsExactlyInAnyOrder(Outcome.DONE, Outcome.TAG_LIMIT);
+    }
+
+    @Test
+    void leadersThatShareOnlyFollowersKeepThemWithinTheirLimit() {
+        splitLeaders();
+        changeMembers(1, "n2", "n3", "n4");
+        changeMembers(0, "n1", "n3", "n4");
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(retryOnBothLeaders("left:", "right:", 30_000))
+                .containsExactlyInAnyOrder(Outcome.DONE, Outcome.TAG_LIMIT);
+    }
+
+    private void splitLeaders() {
+        split(1);
+        addUsers(1, 1);
+        simulation.runFor(Duration.ofSeconds(1));
+        hosts.get("n1").findReplica(1).transferLeadership("n2");
+        simulation.waitUntil(() -> hosts.get("n2").findReplica(1).isLeader(), TIMEOUT);
+    }
+
+    /** Sends a write to n1 and one to n2 at the same moment, and repeats each for up to 3 s while it is refused as busy. */
+    private List<Outcome> retryOnBothLeaders(String leftPrefix, String rightPrefix, int tagCount) {
+        Operation leftUpdate = createUpdate(Kind.ADD, leftPrefix, 0, tagCount);
+        Operation rightUpdate = createUpdate(Kind.ADD, rightPrefix, 0, tagCount, CHUNK_SIZE);
+        CompletableFuture<Outcome> left = CompletableFuture.completedFuture(Outcome.BUSY);
+        CompletableFuture<Outcome> right = left;
+        for (int attempt = 0; attempt < 20; attempt++) {
+            left = left.join() == Outcome.BUSY ? startOperation("n1", 0, leftUpdate) : left;
+            right = right.join() == Outcome.BUSY ? startOperation("n2", 1, rightUpdate) : right;
+            awaitOutcome(left);
+            awaitOutcome(right);
+            simulation.runFor(Duration.ofMillis(150));
+        }
+        return List.of(left.join(), right.join());
     }
 
     private Outcome proposeSplit(long chunkIndex) {
