@@ -1,11 +1,13 @@
 package io.orthant.testkit.limits;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +106,16 @@ class RequestLimitsTest {
             reads.stream().filter(read -> !answeredReads.contains(read)).forEach(finalChecks::add);
             sendUntilAnswered(cluster, finalChecks);
             assertThat(cluster.getNodeIds()).as(name).allMatch(cluster::isRunning);
+            checkAbortedExports(cluster);
+        }
+    }
+
+    /** The client of a truncated export gets no error code, so only the log shows whether the cause allowed a retry. */
+    private static void checkAbortedExports(TestCluster cluster) throws IOException {
+        for (String nodeId : cluster.getNodeIds()) {
+            assertThat(Files.readAllLines(cluster.getLauncher().getLogFile(nodeId), ISO_8859_1))
+                    .filteredOn(line -> line.contains("Aborted an export"))
+                    .allMatch(line -> line.matches(".*: (overloaded|range_unavailable|timeout): .*"));
         }
     }
 

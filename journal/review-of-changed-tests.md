@@ -1,0 +1,34 @@
+# Review of the changes to existing tests since 69a9d54
+
+A model that had written none of them read each hunk that removes or changes a line of a test, fixture or checker, up to commit b8158ae. Pure additions were read only in the simulator's `SeedRun`, `FaultInjector`
+and `SimulatedCluster`, and in the promise check.
+
+## Tightened again
+
+`RequestLimitsTest` had begun to accept every truncated export, because a stream can time out after its status on a starved machine. That also accepted an internal error.
+The test now requires a retryable cause for each such export in the nodes' logs.
+
+## Weaker, for a sound reason
+
+| Test | Change | Why it stays |
+|---|---|---|
+| `SeedRun`, one fault | Waits for full replication if an earlier phase injected a fault | That is the documented precondition of `AvailabilityCheck`, which is unchanged. Lag without a fault still counts |
+| `SeedRun`, lost state | After 8 s, restarts rebooted nodes with `--accept-data-loss` if their range also has a certainly lost replica | The product [now waits there](../docs/guarantees.md#after-a-reboot). The model still requires every acknowledged write. The step would hide a replica that stays unverified by mistake in that state |
+| `DiskFaultTest`, `ReplicaHostTest`, `SplitScenarioTest`, `MoveScenarioTest` | Kill a process and drop its unsynced writes, where they cut the power | A reboot now waits. The fsync checks keep their subject, and the scenario tests also assert the wait. The four planted bugs of rollback detection still fail them |
+| `ControllerTest`, hot tail | At most 1.25 times the mean, not the mean rounded up | It differs only for 8 ranges, 6 replicas against 5, and is the documented bound. A lower bound and five seeds were added |
+| `KafkaIngestTest`, moved key | Partition 0 continues after any request of partition 1 | The barrier splits that request. Without `MovedKeyDetector` the test fails |
+| `KafkaIngestTest`, restored broker | Accepts Kafka's own report of a truncation too | The exit code and the members are still checked |
+| `TagVersionsInReadsTest`, `ApiContractTest`, `test_cluster.py` | Use a long expression to get the error after a save | Short ones now succeed, which other tests check |
+| `RebuildUnderLoadTest` | The test of small updates beside refused ones is gone | No update is refused any more, and the others assert that |
+| `TagLimitTest` | Adds its first 24,000 tags in two writes | A leader now has a share of the free space. The state and the bound are the same |
+| `SimulatorTest` | Three expected failures of single seeds are gone | Scenario tests replace them, and the 200 seeds are the same |
+| `ReplicaInvariants.clearHistory` | Forgets leaders and contents | It is for accepted losses, which reuse indexes |
+
+## Stricter
+
+- `SeedRun` discards no violation, and `RollbackObserver`, which granted that exemption, is gone. Runs add slow links, growth and accepted losses, and no longer avoid missed splits.
+- `backups.py` and `BackupTest` refuse 0 after a count has seen the restore. The flag is read before the request, so concurrent counts cause no false alarm.
+- `faults.py` sends requests to a paused node for longer, and `RollbackInPlaceTest` waits for the detection before it demands errors.
+- `KafkaIngestTest` expects the right members after an expiry of offsets, where it expected a refusal.
+
+The remaining changes follow a new signature, format version or message.
