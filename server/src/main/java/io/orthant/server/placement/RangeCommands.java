@@ -104,7 +104,10 @@ final class RangeCommands {
             if (importedRangeIds.contains(rangeId) && shouldMoveBeforeSplit(range, bounds.size())) {
                 range.awaitsPlacement = true;
             } else {
-                reservedRangeIds.add(rangeId);
+                // A leader at a memory limit refuses the split for as long as the command lasts.
+                if (!needsRepair(range)) {
+                    reservedRangeIds.add(rangeId);
+                }
                 long atId = List.copyOf(bounds).get(bounds.size() / 2);
                 transport.send(
                         range.getLeaderNodeId(),
@@ -117,6 +120,12 @@ final class RangeCommands {
         reservedRangeIds.clear();
         importedRangeIds.clear();
         return reserved;
+    }
+
+    private boolean needsRepair(TrackedRange range) {
+        return range.info.getVoterNodeIds().stream()
+                .map(nodes::getCondition)
+                .anyMatch(condition -> condition == Condition.DEAD || condition == Condition.DRAINING);
     }
 
     private boolean shouldMoveBeforeSplit(TrackedRange range, int boundCount) {
