@@ -7,8 +7,6 @@ import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.transport.Transport;
-import io.orthant.server.transport.Transport.Lane;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,15 +53,15 @@ final class CommandQueue {
     }
 
     private final Environment environment;
-    private final Transport transport;
+    private final ControllerRelay relay;
     private final Directory directory;
     private final CommandFence fence;
     private final Map<Long, PendingCommand> pendingByRequestId = new LinkedHashMap<>();
     private final LinkedHashMap<Long, AdminReply> repliesByRequestId = new LinkedHashMap<>();
 
-    CommandQueue(Environment environment, Transport transport, Directory directory, CommandFence fence) {
+    CommandQueue(Environment environment, ControllerRelay relay, Directory directory, CommandFence fence) {
         this.environment = environment;
-        this.transport = transport;
+        this.relay = relay;
         this.directory = directory;
         this.fence = fence;
     }
@@ -76,7 +74,7 @@ final class CommandQueue {
     boolean addRequest(String originNodeId, AdminRequest request) {
         AdminReply reply = repliesByRequestId.get(request.requestId());
         if (reply != null) {
-            transport.send(originNodeId, Lane.INTERACTIVE, reply);
+            relay.sendMessage(originNodeId, reply);
             return false;
         }
         boolean isNew = !pendingByRequestId.containsKey(request.requestId());
@@ -114,6 +112,6 @@ final class CommandQueue {
         if (repliesByRequestId.size() > MAX_REMEMBERED_REPLIES) {
             repliesByRequestId.pollFirstEntry();
         }
-        transport.send(command.originNodeId, Lane.INTERACTIVE, reply);
+        relay.sendMessage(command.originNodeId, reply);
     }
 }

@@ -49,6 +49,7 @@ final class Controller {
     private final long term;
     private final boolean isAutomatic;
     private final SplitPolicy splitPolicy;
+    private final ControllerRelay relay;
     private final NodeTracker nodes;
     private final RangeTracker ranges;
     private final MetadataWriter writer;
@@ -79,13 +80,14 @@ final class Controller {
         isAutomatic = options.isAutomatic();
         splitPolicy = new SplitPolicy(options.rangeBytes());
         nodes = new NodeTracker(environment, transport, directory, term);
-        ranges = new RangeTracker(environment, transport, directory, nodes);
+        relay = new ControllerRelay(environment.nodeId(), environment.loop(), transport);
+        ranges = new RangeTracker(environment, relay, directory, nodes);
         writer = new MetadataWriter(systemReplica, term, this::scheduleRound);
         CommandFence fence = new CommandFence(environment.random());
-        commands = new CommandQueue(environment, transport, directory, fence);
+        commands = new CommandQueue(environment, relay, directory, fence);
         nodeCommands = new NodeCommands(directory, nodes, ranges, writer, fence);
-        rangeCommands = new RangeCommands(environment, transport, directory, nodes, ranges, fence);
-        planner = new Planner(environment, transport, directory, ranges, rangeCommands, splitPolicy);
+        rangeCommands = new RangeCommands(environment, relay, directory, nodes, ranges, fence);
+        planner = new Planner(environment, relay, directory, ranges, rangeCommands, splitPolicy);
         startNanos = environment.loop().getNanoTime();
         lastPeriodNanos = startNanos;
         leaderlessRangeReporter = new LeaderlessRangeReporter(directory, nodes, ranges, startNanos);
@@ -144,6 +146,27 @@ final class Controller {
                 nodeId,
                 Lane.INTERACTIVE,
                 new ReportReply(delta, directory.getNodes().size()));
+    }
+
+    /** Its node stays down, since the state also tells whether the node can share a range with the controller's node. */
+    void handleRelayedReport(String relayNodeId, NodeReport report) {
+        NodeInfo node = directory.findNode(report.node().nodeId());
+        if (node == null || !node.address().equals(report.node().address())) {
+            return;
+        }
+        relay.recordRelay(node.nodeId(), relayNodeId);
+        for (RangeReport range : report.ranges()) {
+            ranges.recordReport(range);
+            if (!node.state().isRunning()) {
+                ranges.transferLeadershipFrom(
+                        node.nodeId(), range.range().descriptor().getRangeId());
+            }
+        }
+    }
+
+    void handleRelayedCommand(String relayNodeId, String originNodeId, AdminRequest request) {
+        relay.recordRelay(originNodeId, relayNodeId);
+        handleCommand(originNodeId, request);
     }
 
     void handleCommand(String originNodeId, AdminRequest request) {

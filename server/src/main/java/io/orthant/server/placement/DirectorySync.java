@@ -8,6 +8,8 @@ import io.orthant.server.placement.PlacementMessages.DirectoryReply;
 import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.RelayableMessage;
+import io.orthant.server.placement.PlacementMessages.RelayedMessage;
 import io.orthant.server.placement.PlacementMessages.ReportReply;
 import io.orthant.server.placement.PlacementMessages.RouteRequest;
 import io.orthant.server.replica.RangeDescriptor;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,7 +127,7 @@ final class DirectorySync {
         return unansweredPeriodCount <= reportPeriodCount;
     }
 
-    /** Sends {@code message} to the controller; while that is unknown or silent, to every node that could be it. */
+    /** Sends {@code message} to the controller; while that is unknown or silent, to every node that could be it, and through a peer. */
     void sendToController(Record message) {
         Route route = directory.getRoutes().findSystemRoute();
         if (route == null) {
@@ -138,6 +141,24 @@ final class DirectorySync {
         }
         for (Member member : route.descriptor().configuration().members()) {
             transport.send(member.nodeId(), Lane.INTERACTIVE, message);
+        }
+        if (leaderNodeId != null && !isControllerReachable() && message instanceof RelayableMessage relayable) {
+            sendThroughPeer(route, new RelayedMessage(environment.nodeId(), leaderNodeId, relayable));
+        }
+    }
+
+    /** A controller with a majority reaches another member of {@code systemRoute}. No candidate needs a new connection. */
+    private void sendThroughPeer(Route systemRoute, RelayedMessage relayed) {
+        List<String> relayNodeIds = Stream.concat(
+                        systemRoute.descriptor().configuration().members().stream()
+                                .map(Member::nodeId),
+                        Stream.ofNullable(peerNodeId))
+                .filter(nodeId -> !nodeId.equals(relayed.originNodeId())
+                        && !nodeId.equals(relayed.targetNodeId())
+                        && directory.mayBeRunning(nodeId))
+                .toList();
+        if (!relayNodeIds.isEmpty()) {
+            transport.send(pickRandom(relayNodeIds), Lane.INTERACTIVE, relayed);
         }
     }
 

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.RelayedMessage;
 import io.orthant.server.placement.PlacementMessages.SurveyReply;
 import io.orthant.server.placement.PlacementMessages.SurveyRequest;
 import io.orthant.server.replica.LocalReplica;
@@ -69,6 +70,7 @@ public final class Placement {
         transport.register(NodeReport.class, this::handleReport);
         transport.register(AdminRequest.class, this::handleCommand);
         transport.register(SurveyRequest.class, this::handleSurvey);
+        transport.register(RelayedMessage.class, this::handleRelayedMessage);
         replicas.addChangeListener(replica -> {
             monitor.publishReplica(replica);
             if (replica.isLeader()) {
@@ -132,6 +134,31 @@ public final class Placement {
             current.handleCommand(senderNodeId, request);
         } else {
             sync.sendRoutes(senderNodeId, RangeDescriptor.SYSTEM_INTERVAL);
+        }
+    }
+
+    private void handleRelayedMessage(String senderNodeId, RelayedMessage relayed) {
+        if (!relayed.targetNodeId().equals(environment.nodeId())) {
+            // A controller that does not answer this node either is down or overloaded.
+            if (sync.isControllerReachable()) {
+                transport.send(relayed.targetNodeId(), Lane.INTERACTIVE, relayed);
+            }
+            return;
+        }
+        Controller current = findController();
+        switch (relayed.message()) {
+            case NodeReport report -> {
+                if (current != null) {
+                    current.handleRelayedReport(senderNodeId, report);
+                }
+            }
+            case AdminRequest request -> {
+                if (current != null) {
+                    current.handleRelayedCommand(senderNodeId, relayed.originNodeId(), request);
+                }
+            }
+            // The handlers of directives and admin replies ignore the sender.
+            default -> transport.send(environment.nodeId(), Lane.INTERACTIVE, (Record) relayed.message());
         }
     }
 

@@ -31,7 +31,8 @@ public final class PlacementMessages {
             MetadataRequest.class,
             MetadataReply.class,
             StoreMetadataRequest.class,
-            StoreMetadataReply.class);
+            StoreMetadataReply.class,
+            RelayedMessage.class);
 
     private PlacementMessages() {}
 
@@ -94,7 +95,8 @@ public final class PlacementMessages {
      * @param hasJoinedEmpty this process started on an empty disk
      */
     public record NodeReport(
-            NodeInfo node, long bootId, boolean hasJoinedEmpty, List<RangeReport> ranges, DirectoryRequest request) {}
+            NodeInfo node, long bootId, boolean hasJoinedEmpty, List<RangeReport> ranges, DirectoryRequest request)
+            implements RelayableMessage {}
 
     public record DirectoryRequest(Cursor cursor, long metadataVersion) {}
 
@@ -116,12 +118,13 @@ public final class PlacementMessages {
             long generation,
             List<String> voterNodeIds,
             String leaderNodeId,
-            List<MemberRecord> newMembers) {}
+            List<MemberRecord> newMembers)
+            implements RelayableMessage {}
 
-    public record SplitDirective(long rangeId, long generation, long atId) {}
+    public record SplitDirective(long rangeId, long generation, long atId) implements RelayableMessage {}
 
     /** Tells a leader to split its range at a point of its own choice, if there is a useful one. */
-    public record FindSplitDirective(long rangeId, long generation, SplitReason reason) {}
+    public record FindSplitDirective(long rangeId, long generation, SplitReason reason) implements RelayableMessage {}
 
     /** Asks a node for the ranges that it leads, or, with {@code isForController}, the controller for all. */
     public record SurveyRequest(long surveyId, boolean isForController) {}
@@ -145,7 +148,7 @@ public final class PlacementMessages {
             long requestId,
             AdminCommand command,
             long metadataVersion,
-            @OptionalField(1) @Nullable Long fencingToken) {}
+            @OptionalField(1) @Nullable Long fencingToken) implements RelayableMessage {}
 
     /** Sent once the command has ended; {@code errorCode} is null if it succeeded, and it then has a new {@code fencingToken}. */
     public record AdminReply(
@@ -153,5 +156,12 @@ public final class PlacementMessages {
             @Nullable ErrorCode errorCode,
             String detail,
             DirectoryDelta delta,
-            @OptionalField(1) @Nullable Long fencingToken) {}
+            @OptionalField(1) @Nullable Long fencingToken)
+            implements RelayableMessage {}
+
+    public sealed interface RelayableMessage
+            permits NodeReport, AdminRequest, AdminReply, MoveDirective, SplitDirective, FindSplitDirective {}
+
+    /** A message between the controller and a node whose link to it is cut. One peer forwards it to {@code targetNodeId}. */
+    public record RelayedMessage(String originNodeId, String targetNodeId, RelayableMessage message) {}
 }

@@ -9,8 +9,6 @@ import io.orthant.server.placement.policy.RepairPolicy;
 import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.placement.policy.SplitReason;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.transport.Transport;
-import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -36,7 +34,7 @@ final class Planner {
     private static final int MAX_ROUNDS_WITHOUT_BALANCING = 40;
 
     private final Environment environment;
-    private final Transport transport;
+    private final ControllerRelay relay;
     private final Directory directory;
     private final RangeTracker ranges;
     private final RangeCommands commands;
@@ -53,13 +51,13 @@ final class Planner {
 
     Planner(
             Environment environment,
-            Transport transport,
+            ControllerRelay relay,
             Directory directory,
             RangeTracker ranges,
             RangeCommands commands,
             SplitPolicy splitPolicy) {
         this.environment = environment;
-        this.transport = transport;
+        this.relay = relay;
         this.directory = directory;
         this.ranges = ranges;
         this.commands = commands;
@@ -129,9 +127,8 @@ final class Planner {
         if (range.info.descriptor().interval().getToId() == null && split.reason() != SplitReason.SIZE) {
             splittingTailRangeId = split.rangeId();
         }
-        transport.send(
+        relay.sendMessage(
                 range.getLeaderNodeId(),
-                Lane.INTERACTIVE,
                 new FindSplitDirective(split.rangeId(), range.getGeneration(), split.reason()));
     }
 

@@ -10,8 +10,6 @@ import io.orthant.server.placement.policy.ClusterModel;
 import io.orthant.server.placement.policy.ImportGrid;
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.transport.Transport;
-import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -49,7 +47,7 @@ final class RangeCommands {
     static final long MAX_EMPTY_BYTES = 4 << 20;
 
     private final Environment environment;
-    private final Transport transport;
+    private final ControllerRelay relay;
     private final Directory directory;
     private final NodeTracker nodes;
     private final RangeTracker ranges;
@@ -66,13 +64,13 @@ final class RangeCommands {
 
     RangeCommands(
             Environment environment,
-            Transport transport,
+            ControllerRelay relay,
             Directory directory,
             NodeTracker nodes,
             RangeTracker ranges,
             CommandFence fence) {
         this.environment = environment;
-        this.transport = transport;
+        this.relay = relay;
         this.directory = directory;
         this.nodes = nodes;
         this.ranges = ranges;
@@ -109,10 +107,7 @@ final class RangeCommands {
                     reservedRangeIds.add(rangeId);
                 }
                 long atId = List.copyOf(bounds).get(bounds.size() / 2);
-                transport.send(
-                        range.getLeaderNodeId(),
-                        Lane.INTERACTIVE,
-                        new SplitDirective(rangeId, range.getGeneration(), atId));
+                relay.sendMessage(range.getLeaderNodeId(), new SplitDirective(rangeId, range.getGeneration(), atId));
             }
         });
         Set<Long> reserved = new HashSet<>(reservedRangeIds);

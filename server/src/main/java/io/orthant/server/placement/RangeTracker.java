@@ -12,9 +12,8 @@ import io.orthant.server.placement.policy.RangeFacts;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import io.orthant.server.placement.policy.ReplicaGroups;
 import io.orthant.server.runtime.Environment;
-import io.orthant.server.transport.Transport;
-import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,15 +44,15 @@ final class RangeTracker {
     private static final long IMPORT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final Environment environment;
-    private final Transport transport;
+    private final ControllerRelay relay;
     private final Directory directory;
     private final NodeTracker nodes;
     private final NavigableMap<Long, TrackedRange> rangesById = new TreeMap<>();
     private ReplicaGroups groups = new ReplicaGroups();
 
-    RangeTracker(Environment environment, Transport transport, Directory directory, NodeTracker nodes) {
+    RangeTracker(Environment environment, ControllerRelay relay, Directory directory, NodeTracker nodes) {
         this.environment = environment;
-        this.transport = transport;
+        this.relay = relay;
         this.directory = directory;
         this.nodes = nodes;
     }
@@ -149,6 +148,27 @@ final class RangeTracker {
         range.stepVoterNodeIds = List.of();
         range.assignmentDeadlineNanos = environment.loop().getNanoTime() + MOVE_TIMEOUT_NANOS;
         advanceAssignment(range, assignment);
+    }
+
+    /**
+     * Moves the range's leadership from {@code nodeId}, whose link to the controller is cut, to an active voter that is in sync.
+     * The old leader could not send a replica to the controller's node, which may be the only target of a repair.
+     */
+    void transferLeadershipFrom(String nodeId, long rangeId) {
+        TrackedRange range = findCurrent(directory.getRoutes().findRouteOfRange(rangeId));
+        if (range == null
+                || range.assignment != null
+                || range.hasExtraMembers()
+                || !range.getLeaderNodeId().equals(nodeId)) {
+            return;
+        }
+        List<String> voters = range.info.getVoterNodeIds();
+        voters.stream()
+                .filter(range.info.inSyncNodeIds()::contains)
+                .filter(voter -> nodes.getCondition(voter) == Condition.ACTIVE
+                        && nodes.getFacts(voter, 0).acceptsLeadership())
+                .min(Comparator.naturalOrder())
+                .ifPresent(voter -> startAssignment(new Assignment(rangeId, voters, voter, Reason.LEADER_BALANCE)));
     }
 
     /** Leaves an empty range where it is, so that its import does not wait. Balancing moves it later. */
@@ -283,9 +303,8 @@ final class RangeTracker {
                 members.add(member);
             }
         }
-        transport.send(
+        relay.sendMessage(
                 range.getLeaderNodeId(),
-                Lane.INTERACTIVE,
                 new MoveDirective(range.getRangeId(), range.getGeneration(), voterNodeIds, leaderNodeId, members));
     }
 }
