@@ -73,10 +73,12 @@ public final class TokenCommand {
             if (pendingNodeIds.isEmpty()) {
                 return ExitCode.OK;
             }
-            System.err.println(
-                    "orthant: these nodes have not stored the revocation yet: "
-                            + String.join(", ", pendingNodeIds)
-                            + ". They may accept the token while they are cut off; repeat the command once they are back or removed.");
+            System.err.println("orthant: these nodes have not stored the revocation yet: "
+                    + String.join(", ", pendingNodeIds)
+                    + ". They may accept the token while they are cut off; repeat the command once they are back or removed."
+                    + (name.equals("bootstrap")
+                            ? " A node with another bootstrap token revokes it only if the command goes to that node."
+                            : ""));
             return ExitCode.SOFTWARE;
         }
     }

@@ -1,9 +1,11 @@
 package io.orthant.server.security;
 
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.transport.Transport.JoinMessage;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of this package. */
 public final class SecurityMessages {
@@ -25,6 +27,12 @@ public final class SecurityMessages {
         }
     }
 
-    /** The transport's greeting. It is sent once per connection, which a node may open before it has joined. */
-    public record RecentRevocations(List<Revocation> revocations) implements JoinMessage {}
+    /**
+     * The transport's greeting. It is sent once per connection, which a node may open before it has joined.
+     *
+     * @param bootstrapHashPrefix that of the sender's bootstrap token; null from the previous release
+     */
+    public record RecentRevocations(
+            List<Revocation> revocations,
+            @OptionalField(1) @Nullable Long bootstrapHashPrefix) implements JoinMessage {}
 }

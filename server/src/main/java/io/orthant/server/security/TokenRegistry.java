@@ -7,6 +7,7 @@ import io.orthant.server.codec.Checksums;
 import io.orthant.server.placement.ClusterAdmin;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.placement.CommandOptions;
+import io.orthant.server.placement.NodeInfo;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.security.TokenTable.StoredToken;
 import io.orthant.server.transport.Transport;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,7 @@ public final class TokenRegistry {
         this.loop = loop;
         this.view = view;
         this.admin = admin;
-        gossip = new RevocationGossip(transport);
+        gossip = new RevocationGossip(transport, bootstrapHash);
         freshness = new MetadataFreshness(loop, admin);
         if (bootstrapHash != null) {
             // A peer sends its greeting only once, and may connect before start().
@@ -163,7 +165,24 @@ public final class TokenRegistry {
                                         + " system range, which has lost entries unnoticed");
                     }
                     return storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout());
-                });
+                })
+                .thenApply(pendingIds -> name.equals(Principal.BOOTSTRAP.name())
+                        ? addNodesWithValidBootstrapToken(pendingIds)
+                        : pendingIds);
+    }
+
+    /** During a replacement the nodes have different bootstrap tokens, and a node revokes only its own. */
+    private List<String> addNodesWithValidBootstrapToken(List<String> pendingIds) {
+        return Stream.concat(
+                        pendingIds.stream(),
+                        view.getNodes().stream()
+                                .filter(node -> node.state().isRunning())
+                                .map(NodeInfo::nodeId)
+                                .filter(nodeId -> gossip.hasValidBootstrapToken(
+                                        nodeId, getTable().getRevocations())))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     public CompletableFuture<List<String>> revokeToken(String name, Duration timeout) {

@@ -6,6 +6,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -99,6 +100,12 @@ final class SimulatedNode {
                 options.placement(), acceptsDataLoss, options.usesRelays(), options.adminTokenHash());
         machine.killProcess();
         start();
+    }
+
+    void restartWithBootstrapToken(String token) {
+        options =
+                new NodeCore.Options(options.placement(), false, options.usesRelays(), TokenRegistry.hashToken(token));
+        restart(false);
     }
 
     /** Returns what this node adds to the error of an unavailable range after a reboot; empty if no replica waits. */
