@@ -19,5 +19,6 @@ Decoding that runs on the event loop, ahead of the checkpoints that would releas
 **Cost.** After repeated losses, a catch-up takes up to ten more round trips. One loss leaves 2 MiB.
 
 **Limits.** By their size, about a quarter of those bytes were the retries of refused parts, each up to ten times a second. They are unchanged.
+The test's client also repeated a save that kept timing out, so this was [one of several amplifiers](recorded-stalls.md#the-soak).
 
 **Test.** `SendWindowTest`. Without the fix, one range repeated 52 MB in a second, and a follower that took only small appends got no entry.

@@ -110,6 +110,10 @@ final class ClientQueues {
         private final DecayingSum averageCompletions = new DecayingSum(AVERAGE_NANOS, loop.getNanoTime());
         private long lastContentionNanos = loop.getNanoTime() - OVERLOAD_NANOS;
         private long lastRefusalNanos = lastContentionNanos;
+
+        /** When a slow count last timed out, or the limit that followed last kept a query waiting. */
+        private long lastTimeoutNanos = lastContentionNanos;
+
         private int queryCount;
         private int activeCount;
 
@@ -181,7 +185,15 @@ final class ClientQueues {
         }
 
         private boolean hasRoom(ClientQueue queue, long now) {
-            return queue.activeCount == 0 || activeCount < getLimit(queue, now);
+            if (queue.activeCount == 0) {
+                return true;
+            }
+            // If counts are expensive, the allowances alone are more work than fits their timeout.
+            if (now - lastTimeoutNanos < OVERLOAD_NANOS && activeCount >= getCompletions(MAX_LATENCY_NANOS / 2, now)) {
+                lastTimeoutNanos = now;
+                return false;
+            }
+            return activeCount < getLimit(queue, now);
         }
 
         /** Returns the number of all clients' active queries below which {@code queue} may start one. */
@@ -218,17 +230,22 @@ final class ClientQueues {
             startNanosSum += now;
             Query query = queue.waiters.remove().query();
             removeIfDrained(queue);
-            query.starter().accept(() -> finishQuery(queue, now));
+            query.starter().accept(() -> finishQuery(queue, now, query.deadlineNanos()));
         }
 
-        private void finishQuery(ClientQueue queue, long startNanos) {
+        private void finishQuery(ClientQueue queue, long startNanos, long deadlineNanos) {
             long now = loop.getNanoTime();
             activeCount--;
             queue.activeCount--;
             startNanosSum -= startNanos;
             changeQueryCount(queue, -1);
-            recentCompletions.addValue(1, now);
-            averageCompletions.addValue(1, now);
+            boolean isSlow = now - startNanos >= MAX_LATENCY_NANOS || now - lastTimeoutNanos < OVERLOAD_NANOS;
+            if (key.isCheap() && isSlow && now - deadlineNanos >= 0) {
+                lastTimeoutNanos = now;
+            } else {
+                recentCompletions.addValue(1, now);
+                averageCompletions.addValue(1, now);
+            }
             removeIfDrained(queue);
             startQueries(now);
         }
