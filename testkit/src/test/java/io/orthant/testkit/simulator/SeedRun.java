@@ -3,6 +3,7 @@ package io.orthant.testkit.simulator;
 import io.orthant.raft.StateLoss;
 import io.orthant.server.placement.PlacementOptions;
 import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.SimulatedDisk;
@@ -10,8 +11,11 @@ import io.orthant.server.simulated.Simulation;
 import io.orthant.testkit.simulator.StateLossInjector.Loss;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: founding, growth, load under faults with or without a loss of state, recovery, and the final checks. */
 final class SeedRun {
@@ -250,6 +254,10 @@ final class SeedRun {
                         ? cluster.findDefect()
                         : null,
                 Duration.ofSeconds(90));
+        if (!listWaitingNodes(lostNode).isEmpty()) {
+            // The restarts of the step would also end a stall that has another cause.
+            cluster.waitUntilNoDefect(() -> findUnexplainedStall(lostNode), Duration.ofSeconds(90));
+        }
         List<SimulatedNode> restartedNodes = listWaitingNodes(lostNode);
         if (!restartedNodes.isEmpty()) {
             tracePhase("operator's step on " + restartedNodes);
@@ -263,14 +271,43 @@ final class SeedRun {
     /** Returns the nodes with an unverified replica of a range whose replica on {@code lostNode} has certainly lost state. */
     private List<SimulatedNode> listWaitingNodes(SimulatedNode lostNode) {
         return cluster.getNodes().stream()
-                .filter(node -> node.getReplicas().stream().anyMatch(replica -> {
-                    LocalReplica lost =
-                            lostNode.findReplica(replica.getDescriptor().getRangeId());
-                    return lost != null
-                            && ReplicaLogs.getStateLoss(lost) == StateLoss.CERTAIN
-                            && ReplicaLogs.getStateLoss(replica) == StateLoss.UNVERIFIED;
-                }))
+                .filter(node -> node.getReplicas().stream()
+                        .anyMatch(replica -> isWaiting(node, replica.getDescriptor().getRangeId(), lostNode)))
                 .toList();
+    }
+
+    private static boolean isWaiting(SimulatedNode node, long rangeId, SimulatedNode lostNode) {
+        LocalReplica lost = lostNode.findReplica(rangeId);
+        LocalReplica replica = node.findReplica(rangeId);
+        return lost != null
+                && replica != null
+                && ReplicaLogs.getStateLoss(lost) == StateLoss.CERTAIN
+                && ReplicaLogs.getStateLoss(replica) == StateLoss.UNVERIFIED;
+    }
+
+    /**
+     * A leader must end the wait of its range. A range may lack a leader only if it waits, or if it has been split from a range that
+     * waits and that some node still holds unsplit.
+     */
+    private @Nullable String findUnexplainedStall(SimulatedNode lostNode) {
+        Set<Long> waitingRangeIds = cluster.collectDescriptors().keySet().stream()
+                .filter(rangeId -> cluster.getNodes().stream().anyMatch(node -> isWaiting(node, rangeId, lostNode)))
+                .collect(Collectors.toSet());
+        for (RangeDescriptor range : cluster.collectDescriptors().values()) {
+            long rangeId = range.getRangeId();
+            if (cluster.findLeader(rangeId) != null) {
+                if (waitingRangeIds.contains(rangeId)) {
+                    return "range " + rangeId + " waits despite its leader";
+                }
+            } else if (cluster.getNodes().stream()
+                    .flatMap(node -> node.getReplicas().stream())
+                    .map(LocalReplica::getDescriptor)
+                    .noneMatch(descriptor -> waitingRangeIds.contains(descriptor.getRangeId())
+                            && (descriptor.getRangeId() == rangeId || descriptor.interval().overlaps(range.interval())))) {
+                return "range " + rangeId + " has no leader, and does not wait for the operator";
+            }
+        }
+        return null;
     }
 
     private void recoverUnderLoad(FaultInjector faults, Workload workload) {
