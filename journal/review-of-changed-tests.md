@@ -8,13 +8,17 @@ and `SimulatedCluster`, and in the promise check.
 `RequestLimitsTest` had begun to accept every truncated export, because a stream can time out after its status on a starved machine. That also accepted an internal error.
 The test now requires a retryable cause for each such export in the nodes' logs.
 
+`SeedRun` takes the operator's step in a third of the seeds, and its restarts could end any other stall. Before the step, each range must now have a leader or wait for the operator, and not both.
+That found no bug in 900 seeds. My first version raised false alarms: the right half of a split waits with its parent while some node still holds that unsplit. Full replication is still checked only after the step.
+
 ## Weaker, for a sound reason
 
 | Test | Change | Why it stays |
 |---|---|---|
 | `SeedRun`, one fault | Waits for full replication if an earlier phase injected a fault | That is the documented precondition of `AvailabilityCheck`, which is unchanged. Lag without a fault still counts |
-| `SeedRun`, lost state | After 8 s, restarts rebooted nodes with `--accept-data-loss` if their range also has a certainly lost replica | The product [now waits there](../docs/guarantees.md#after-a-reboot). The model still requires every acknowledged write. The step would hide a replica that stays unverified by mistake in that state |
+| `SeedRun`, lost state | After 8 s, restarts rebooted nodes with `--accept-data-loss` if their range also has a certainly lost replica | The product [now waits there](../docs/guarantees.md#after-a-reboot). The model still requires every acknowledged write. A replica that stays unverified by mistake in exactly that state goes unnoticed |
 | `DiskFaultTest`, `ReplicaHostTest`, `SplitScenarioTest`, `MoveScenarioTest` | Kill a process and drop its unsynced writes, where they cut the power | A reboot now waits. The fsync checks keep their subject, and the scenario tests also assert the wait. The four planted bugs of rollback detection still fail them |
+| `ReplicaHostTest`, missed splits | One test takes the operator's step on a third node; another expects a pre-split replica, not none | Both follow the product. The step is not taken on the two damaged nodes, and the counts are the same |
 | `ControllerTest`, hot tail | At most 1.25 times the mean, not the mean rounded up | It differs only for 8 ranges, 6 replicas against 5, and is the documented bound. A lower bound and five seeds were added |
 | `KafkaIngestTest`, moved key | Partition 0 continues after any request of partition 1 | The barrier splits that request. Without `MovedKeyDetector` the test fails |
 | `KafkaIngestTest`, restored broker | Accepts Kafka's own report of a truncation too | The exit code and the members are still checked |
