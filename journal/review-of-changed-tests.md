@@ -1,6 +1,6 @@
 # Review of the changes to existing tests since 69a9d54
 
-A model that had written none of them read each hunk that removes or changes a line of a test, fixture or checker, up to commit b8158ae. Pure additions were read only in the simulator's `SeedRun`, `FaultInjector`
+A model that had written none of them read each hunk that removes or changes a line of a test, fixture or checker, up to commit 5e45798. Pure additions were read only in the simulator's `SeedRun`, `FaultInjector`
 and `SimulatedCluster`, and in the promise check.
 
 ## Tightened again

@@ -272,7 +272,8 @@ final class SeedRun {
     private List<SimulatedNode> listWaitingNodes(SimulatedNode lostNode) {
         return cluster.getNodes().stream()
                 .filter(node -> node.getReplicas().stream()
-                        .anyMatch(replica -> isWaiting(node, replica.getDescriptor().getRangeId(), lostNode)))
+                        .anyMatch(replica ->
+                                isWaiting(node, replica.getDescriptor().getRangeId(), lostNode)))
                 .toList();
     }
 
@@ -303,7 +304,8 @@ final class SeedRun {
                     .flatMap(node -> node.getReplicas().stream())
                     .map(LocalReplica::getDescriptor)
                     .noneMatch(descriptor -> waitingRangeIds.contains(descriptor.getRangeId())
-                            && (descriptor.getRangeId() == rangeId || descriptor.interval().overlaps(range.interval())))) {
+                            && (descriptor.getRangeId() == rangeId
+                                    || descriptor.interval().overlaps(range.interval())))) {
                 return "range " + rangeId + " has no leader, and does not wait for the operator";
             }
         }
