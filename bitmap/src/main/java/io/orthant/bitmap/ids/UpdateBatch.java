@@ -118,35 +118,61 @@ public final class UpdateBatch {
             batches[0] = isEmpty() ? null : this;
             return batches;
         }
-        Partitioner partitioner = new Partitioner(firstIds, bytes.length);
-        for (Cursor cursor = openCursor(); cursor.next(); ) {
-            partitioner.distributeUpdate(cursor);
-        }
+        @Nullable Builder[] builders = new Builder[firstIds.length];
+        new Partitioner(firstIds, (index, update, idsOffset, idsEnd, idCount) -> {
+                    Builder builder = builders[index];
+                    if (builder == null) {
+                        builder = new Builder(HEADER_BYTES + bytes.length / firstIds.length);
+                        builders[index] = builder;
+                    }
+                    builder.copyUpdate(update, idsOffset, idsEnd, idCount);
+                })
+                .distributeUpdates(openCursor());
         for (int index = 0; index < batches.length; index++) {
-            Builder builder = partitioner.builders[index];
+            Builder builder = builders[index];
             batches[index] = builder == null ? null : builder.build();
         }
         return batches;
     }
 
+    /** Returns an upper bound of the bytes of the updates in each part of {@link #partition}, without building the parts. */
+    public long[] measureParts(long[] firstIds) {
+        long[] byteCounts = new long[firstIds.length];
+        new Partitioner(
+                        firstIds,
+                        (index, update, idsOffset, idsEnd, _) ->
+                                byteCounts[index] += (long) update.idsOffset - update.offset + idsEnd - idsOffset)
+                .distributeUpdates(openCursor());
+        return byteCounts;
+    }
+
+    private interface PartSink {
+        /** Takes the blocks of {@code update} from {@code idsOffset} to {@code idsEnd} for the part at {@code index}. */
+        void acceptUpdate(int index, Cursor update, int idsOffset, int idsEnd, long idCount);
+    }
+
     private static final class Partitioner {
         private final long[] firstIds;
-        private final @Nullable Builder[] builders;
-        private final int initialCapacity;
+        private final PartSink sink;
 
-        Partitioner(long[] firstIds, int batchBytes) {
+        Partitioner(long[] firstIds, PartSink sink) {
             this.firstIds = firstIds;
-            this.builders = new Builder[firstIds.length];
-            this.initialCapacity = HEADER_BYTES + batchBytes / firstIds.length;
+            this.sink = sink;
         }
 
-        void distributeUpdate(Cursor update) {
+        void distributeUpdates(Cursor updates) {
+            while (updates.next()) {
+                distributeUpdate(updates);
+            }
+        }
+
+        private void distributeUpdate(Cursor update) {
             IdSet.Cursor ids = update.getIds();
             boolean hasChunk = ids.next();
             if (!hasChunk) {
                 int partCount = update.kind.affectsEveryRange() ? firstIds.length : update.kind == Kind.ADD ? 1 : 0;
                 for (int index = 0; index < partCount; index++) {
-                    getBuilder(index).copyUpdate(update, 0, 0, 0);
+                    sink.acceptUpdate(index, update, 0, 0, 0);
                 }
             }
             while (hasChunk) {
@@ -160,7 +186,7 @@ public final class UpdateBatch {
                     pairCount += ids.getCardinality();
                     hasChunk = ids.next();
                 } while (hasChunk && ids.getBaseId() <= lastId);
-                getBuilder(index).copyUpdate(update, offset, end, pairCount);
+                sink.acceptUpdate(index, update, offset, end, pairCount);
             }
         }
 
@@ -172,15 +198,6 @@ public final class UpdateBatch {
                 base += half & (int) ~((userId - firstIds[base + half]) >> 63);
             }
             return base;
-        }
-
-        private Builder getBuilder(int index) {
-            Builder builder = builders[index];
-            if (builder == null) {
-                builder = new Builder(initialCapacity);
-                builders[index] = builder;
-            }
-            return builder;
         }
     }
 

@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.write;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.coordinator.write.WriteMessages.Proposal;
 import io.orthant.server.coordinator.write.WriteMessages.Relay;
 import io.orthant.server.coordinator.write.WriteMessages.RelayReply;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,7 @@ final class WriteDispatcher {
     private final FrameSender leaderSender;
     private final FrameSender relaySender;
     private final Counter retryCounter;
+    private final CutBudget cutBudget;
     private final Map<Long, Attempt> unansweredAttempts = new LinkedHashMap<>();
 
     /** Starts at a random value, so that a reply to an earlier boot matches nothing. */
@@ -90,6 +93,7 @@ final class WriteDispatcher {
         this.loop = environment.loop();
         this.transport = transport;
         this.view = view;
+        cutBudget = new CutBudget(environment.heapBytes());
         peers = new PeerMonitor(loop, transport);
         locator = new LeaderLocator(environment, transport, view, peers);
         relays = new RelaySelector(loop, view, peers, relayNodeCount);
@@ -194,14 +198,32 @@ final class WriteDispatcher {
     private void cutPart(WritePart part) {
         long[] firstIds = getFirstIds(view.getRoutes(part.interval));
         firstIds[0] = part.interval.firstId();
-        PieceInitializer initializer = (piece, _) -> piece.usesCellRelay = part.usesCellRelay;
         if (part.getByteCount() <= WriteBudget.BULK_BYTES) {
-            replacePart(part, firstIds, part.cutOperation(firstIds), initializer);
-            return;
+            cutWithinBudget(part, firstIds, Runnable::run);
+        } else {
+            environment.workers().execute(Workers.Priority.WRITE, () -> cutWithinBudget(part, firstIds, loop));
         }
-        environment.workers().execute(Workers.Priority.WRITE, () -> {
-            @Nullable Operation[] operations = part.cutOperation(firstIds);
-            loop.execute(() -> replacePart(part, firstIds, operations, initializer));
+    }
+
+    /** The ranges whose pieces exceed the budget stay in one piece, which waits for the others. */
+    private void cutWithinBudget(WritePart part, long[] rangeFirstIds, Executor loopExecutor) {
+        byte[] batch = part.operation.findBatch();
+        CutBudget.Reservation reservation = batch == null
+                ? new CutBudget.Reservation(rangeFirstIds.length, 0)
+                : cutBudget.reservePieces(UpdateBatch.wrap(batch).measureParts(rangeFirstIds), batch.length);
+        long[] firstIds = Arrays.copyOf(rangeFirstIds, Math.min(rangeFirstIds.length, reservation.pieceCount() + 1));
+        @Nullable Operation[] operations = part.cutOperation(firstIds);
+        loopExecutor.execute(() -> {
+            replacePart(part, firstIds, operations, (piece, index) -> {
+                piece.usesCellRelay = part.usesCellRelay;
+                if (index == reservation.pieceCount()) {
+                    part.request.deferPart(piece);
+                } else if (batch != null) {
+                    piece.chargedBytes = piece.getByteCount();
+                    cutBudget.chargeBytes(piece.chargedBytes);
+                }
+            });
+            cutBudget.releaseBytes(reservation.byteCount());
         });
     }
 
@@ -217,7 +239,9 @@ final class WriteDispatcher {
                 WritePart piece =
                         part.request.addPart(part.getPieceInterval(firstIds, index), operation, part.mayApply());
                 initializer.initializePiece(piece, index);
-                pieces.add(piece);
+                if (!part.request.isDeferred(piece)) {
+                    pieces.add(piece);
+                }
             }
         }
         closePart(part);
@@ -426,6 +450,12 @@ final class WriteDispatcher {
     private void closePart(WritePart part) {
         WriteRequest request = part.request;
         request.removePart(part);
+        cutBudget.releaseBytes(part.chargedBytes);
+        part.chargedBytes = 0;
+        WritePart resumedPart = request.pollDeferredPart();
+        if (resumedPart != null) {
+            loop.execute(() -> dispatchPart(resumedPart));
+        }
         if (!request.hasOpenParts()) {
             if (request.checkTimer != null) {
                 request.checkTimer.cancel();

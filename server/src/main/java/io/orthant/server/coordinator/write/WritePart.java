@@ -9,8 +9,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The share of a request between two range bounds. An open part is in one of four states: in flight ({@link #attempt} is
- * set), waiting for a leader, waiting for its retry timer, or being cut on a worker.
+ * The share of a request between two range bounds. An open part is in one of five states: in flight ({@link #attempt} is
+ * set), waiting for a leader, waiting for its retry timer, being cut on a worker, or deferred until the other parts have ended.
  */
 final class WritePart {
 
@@ -34,6 +34,9 @@ final class WritePart {
 
     /** When the frame with the latest attempt was sent. */
     long flushNanos;
+
+    /** What this part holds of the {@link CutBudget}. */
+    int chargedBytes;
 
     int unansweredAttemptCount;
     int retryCount;

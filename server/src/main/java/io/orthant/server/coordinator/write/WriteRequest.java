@@ -10,8 +10,10 @@ import io.orthant.server.trace.RoundTrip;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.trace.StageTimes;
 import io.orthant.server.trace.Trace;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,7 @@ final class WriteRequest {
     EventLoop.@Nullable Timer checkTimer;
 
     private final Set<WritePart> openParts = new LinkedHashSet<>();
+    private final Deque<WritePart> deferredParts = new ArrayDeque<>(0);
     private final List<Failure> failures = new ArrayList<>();
     private final Consumer<WriteResult> callback;
     private WritePart.@Nullable Attempt lastAttempt;
@@ -84,6 +87,21 @@ final class WriteRequest {
 
     void removePart(WritePart part) {
         openParts.remove(part);
+        deferredParts.remove(part);
+    }
+
+    void deferPart(WritePart part) {
+        deferredParts.add(part);
+    }
+
+    boolean isDeferred(WritePart part) {
+        return deferredParts.contains(part);
+    }
+
+    /** Returns the next deferred part if no other part is open, or null. */
+    @Nullable
+    WritePart pollDeferredPart() {
+        return openParts.size() == deferredParts.size() ? deferredParts.poll() : null;
     }
 
     void recordAcknowledgement(long partCount) {

@@ -41,6 +41,11 @@ class WriteCoordinatorTest {
 
     private static final String RELAY_NODE_ID = "n5";
 
+    private static final int WIDE_TAG_COUNT = 10_000;
+
+    /** The pieces of {@link #createWideBatch()} that fit a 16th of the simulated heap. */
+    private static final int WIDE_PIECES_PER_BUDGET = 6;
+
     private FakeCluster cluster;
     private Simulation simulation;
     private WriteCoordinator entry;
@@ -311,6 +316,59 @@ class WriteCoordinatorTest {
                     .as("%d after %s", userId, failure)
                     .isIn(expected);
         }
+    }
+
+    @Test
+    void piecesThatRepeatManyNamesAreInFlightOnlyWithinTheBudget() {
+        startCluster(1, false);
+        cluster.ranges.values().forEach(range -> range.isBusy = true);
+
+        CompletableFuture<Void> update = entry.update(createWideBatch(), DEFAULT);
+        simulation.runFor(Duration.ofSeconds(1));
+        long proposedCount = countProposedRanges();
+        cluster.splitRange(TARGET_ID + 65_536);
+        cluster.ranges.values().forEach(range -> range.isBusy = false);
+        simulation.awaitResult(update);
+
+        assertThat(proposedCount).isEqualTo(WIDE_PIECES_PER_BUDGET);
+        assertThat(cluster.addCounts).hasSize(RANGE_COUNT);
+        assertThat(cluster.addCounts.values()).containsOnly(WIDE_TAG_COUNT);
+    }
+
+    @Test
+    void deferredPiecesAreRejectedAtTheTimeoutAndFreeTheBudget() {
+        startCluster(1, false);
+        cluster.ranges.values().forEach(range -> range.isBusy = true);
+        WriteOptions options = WriteOptions.withTimeout(Duration.ofSeconds(1));
+
+        OrthantException failure = awaitFailure(entry.update(createWideBatch(), options));
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.ranges.values().forEach(range -> range.proposalCount = 0);
+        awaitFailure(entry.update(createWideBatch(), options));
+
+        assertThat(failure.getFailedRanges().getFirst().fromId()).isZero();
+        assertThat(failure.getFailedRanges().getLast().toId()).isNull();
+        assertThat(failure.getFailedRanges().getLast().outcome()).isEqualTo(FailedRange.Outcome.REJECTED);
+        assertThat(countProposedRanges()).isEqualTo(WIDE_PIECES_PER_BUDGET);
+        assertThat(cluster.addCounts).isEmpty();
+    }
+
+    /** About 4 MB, and 2.5 MB in each range. */
+    private static UpdateBatch createWideBatch() {
+        IdSet userIds = IdSet.of(LongStream.range(0, RANGE_COUNT)
+                .map(index -> index * RANGE_SIZE)
+                .toArray());
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int index = 0; index < WIDE_TAG_COUNT; index++) {
+            batch.append(UpdateBatch.Kind.ADD, "%0240d".formatted(index), userIds);
+        }
+        return batch.build();
+    }
+
+    private long countProposedRanges() {
+        return cluster.ranges.values().stream()
+                .filter(range -> range.proposalCount > 0)
+                .count();
     }
 
     private void startCluster(long seed, boolean usesRelays) {
