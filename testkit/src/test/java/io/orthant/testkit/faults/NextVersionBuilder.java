@@ -3,6 +3,7 @@ package io.orthant.testkit.faults;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.codec.OptionalField;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
@@ -27,11 +28,20 @@ final class NextVersionBuilder {
         String arguments = Stream.of(type.getRecordComponents())
                 .map(RecordComponent::getName)
                 .collect(joining(", "));
+        String parameters = Stream.of(type.getRecordComponents())
+                .map(component ->
+                        component.getGenericType().getTypeName().replace('$', '.') + " " + component.getName())
+                .collect(joining(", "));
+        long fieldNumber = 1
+                + Stream.of(type.getRecordComponents())
+                        .filter(component -> component.isAnnotationPresent(OptionalField.class))
+                        .count();
         replaceText(
                 type.getNestHost(),
-                "record (" + type.getSimpleName() + ")\\(([^)]+)\\)([^{]*)\\{",
-                "record $1($2, @io.orthant.server.codec.OptionalField(1) @org.jspecify.annotations.Nullable Long addedField)$3{"
-                        + " public $1($2) { this(" + arguments + ", -1L); }");
+                "record (" + type.getSimpleName() + ")\\(((?:[^()]|\\([^()]*\\))+)\\)([^{]*)\\{",
+                "record $1($2, @io.orthant.server.codec.OptionalField(" + fieldNumber
+                        + ") @org.jspecify.annotations.Nullable Long addedField)$3{"
+                        + " public $1(" + parameters + ") { this(" + arguments + ", -1L); }");
     }
 
     /** Replaces the first match of {@code regex} in the source file of {@code type}. */
