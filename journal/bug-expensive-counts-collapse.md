@@ -21,6 +21,8 @@ Recorded in [read-protocol.md](read-protocol.md#admission), and not measured aft
 **Attempts.** A limit of two seconds of completions, in which short-running timeouts still counted, gave 48 at 100 offered, and 112 of 300 in the test. Keeping the limit for 5 s gained little.
 A limit by the age of active counts was not built: it would also act on slow counts that succeed.
 
+**A bug that it exposed.** Simulator seed 197 then found a query that outlived its timeout. A queue expired only its first waiters, so one with a short timeout could wait behind one with a long timeout. It now expires all.
+
 **Cost.** After such a timeout, counts of the same ID interval wait and may get 429 where they would have run at once. Counts that take over a second by themselves run one per client and node until their queue has drained.
 At five times the capacity, half of the throughput is still lost. Nothing was measured on real processes.
 

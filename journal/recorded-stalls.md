@@ -35,8 +35,12 @@ Every run offered 200 counts/s. An aborted run leaves no answers to check, but t
 | fa90885 | 500,000 | Saturated from the start at about 380,000. Aborted after 90 s, when a save had failed for 60 s |
 | fa90885 | 200,000 | Aborted in the same way in minute 7, while other programs took two cores. It showed [a flood of repeated appends](bug-dropped-appends-repeated.md) |
 | fa90885 | 200,000 | Kept the rates for 29 minutes with 2.5 to 3.5 cores, apart from failed attempts in its first 30 s and a few bursts of refused counts. Then it was aborted in the same way, with 5.3 cores in use |
+| 7255c20, with the smaller send window | 200,000 | Kept the rates for 21 minutes, up to 780 million pairs in 16 ranges, apart from one short burst of failed attempts. Aborted in the same way after other programs took two to three cores and the leaders changed |
 
 In the third run, a listing of all tags, a split and compactions of 35 to 56 s fell into one minute. Unsaved entries reached their limit, and one node fell behind and needed 527 MB of snapshots.
 A save, which otherwise took 0.5 s, passed its timeout of 5 s and started over eleven times. The leader's log grew three times as fast as before. Before that, a node's resident set stayed between 2.2 and 3.4 GB, with about 45 threads.
+
+In the fourth, the replication lane carried 1.2 GB in 30 s of overload instead of 5.6. But refused parts were retried 4,500 times a second, and one node logged 1.1 GB in a minute, over five times the usual; I did not find out why.
+No run ended, so no count of the reference workload was checked.
 
 **Not fixed:** once three nodes lack the cores for such a peak, repeated saves, resent updates and snapshots keep the overload going.

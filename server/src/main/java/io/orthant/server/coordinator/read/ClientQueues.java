@@ -7,6 +7,7 @@ import io.orthant.server.runtime.DecayingSum;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.FairQuota;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -251,10 +252,11 @@ final class ClientQueues {
         }
 
         private void refuseExpiredQueries(ClientQueue queue, long now) {
-            while (!queue.waiters.isEmpty() && queue.waiters.element().isExpired(now)) {
-                changeQueryCount(queue, -1);
-                queue.waiters.remove().query().refuser().run();
-            }
+            // Timeouts differ, so a later waiter may expire before the first.
+            List<Waiter> expired = new ArrayList<>();
+            queue.waiters.removeIf(waiter -> waiter.isExpired(now) && expired.add(waiter));
+            changeQueryCount(queue, -expired.size());
+            expired.forEach(waiter -> waiter.query().refuser().run());
             removeIfDrained(queue);
         }
 

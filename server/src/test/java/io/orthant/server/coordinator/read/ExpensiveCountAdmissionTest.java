@@ -53,6 +53,23 @@ class ExpensiveCountAdmissionTest {
         assertThat(activeCounts).hasSize(60);
     }
 
+    @Test
+    void waiterWithAShortTimeoutExpiresBehindOneWithALongTimeout() {
+        for (int index = 0; index < 65; index++) {
+            submitCount();
+        }
+        boolean[] isRefused = {false};
+        queues.submitQuery(
+                new ClientQueues.Key(0, true, IdInterval.ALL),
+                new ClientQueues.Query(
+                        loop.getNanoTime() + SECONDS.toNanos(1), () -> false, _ -> {}, () -> isRefused[0] = true),
+                9);
+
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(isRefused[0]).isTrue();
+    }
+
     private int countAnswers(int durationMillis, int arrivalGapMillis, int costMillis) {
         int answerCount = 0;
         for (int millis = 0; millis < durationMillis; millis += STEP_MILLIS) {
