@@ -52,9 +52,13 @@ final class JobOutput {
 
     /** A shell pattern or a subdirectory, such as Iceberg's {@code data}, passes the files of a table without its log. */
     static void checkNotInTable(Path file) throws IOException {
-        for (Path directory = file.toAbsolutePath().normalize().getParent();
-                directory != null;
-                directory = directory.getParent()) {
+        checkAncestors(file.toAbsolutePath().normalize(), file);
+        // Unlike toRealPath, this accepts /dev/stdin when it refers to a deleted file.
+        checkAncestors(file.toFile().getCanonicalFile().toPath(), file);
+    }
+
+    private static void checkAncestors(Path absolutePath, Path file) throws IOException {
+        for (Path directory = absolutePath.getParent(); directory != null; directory = directory.getParent()) {
             for (String logName : List.of("_delta_log", ".hoodie")) {
                 if (Files.isDirectory(directory.resolve(logName))) {
                     checkCommitted(logName + "/", file.toString());

@@ -309,6 +309,21 @@ class ImportArrivalTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "metadata/v1.metadata.json, data",
+        "metadata/v1.metadata.json, data/day=1/rows.csv",
+        "_delta_log/0.json, data/day=1"
+    })
+    void symbolicLinkIntoATableIsRefused(String logPath, String targetPath) throws Exception {
+        writeFile("table/data/day=1/rows.csv", "user_id\n1\n".getBytes(UTF_8));
+        writeFile("table/" + logPath, new byte[0]);
+        Path link = Files.createSymbolicLink(directory.resolve("latest"), Path.of("table", targetPath));
+
+        assertThatThrownBy(() -> importPaths(CLIENTS.get(IdType.INTEGER), createSettings("linked"), link))
+                .hasMessageContaining("Iceberg");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void numberedPartitionsLoadInNumericOrder(boolean isArchive) throws Exception {
         OrthantClient client = CLIENTS.get(IdType.INTEGER);
