@@ -19,6 +19,6 @@ That takes a relayed report, so a stopped or isolated controller moves nothing. 
 | A relayed report makes the node `up` | Its replicas of the ranges that the controller's node leads would lag for good, where they are now rebuilt |
 
 **Cost.** One new message type, `RelayedMessage`, which the previous release skips, so the node, the peer and the controller must be upgraded. While the controller is down, each report is sent once more.
-A cut between a leader and a repair target other than the controller's node still costs a move's timeout, and stops the repair if no other target exists.
+A cut between a leader and a repair target other than the controller's node still costs a move's timeout, after which [the leadership moves](bug-leader-cut-from-repair-target.md).
 
 **Test.** `ControllerRelayTest`; three of its four cases fail without the relay, and the fourth checks the stopped and the isolated controller.

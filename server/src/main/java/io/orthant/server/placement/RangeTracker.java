@@ -11,6 +11,7 @@ import io.orthant.server.placement.policy.NodeFacts.Condition;
 import io.orthant.server.placement.policy.RangeFacts;
 import io.orthant.server.placement.policy.RangeFacts.Mobility;
 import io.orthant.server.placement.policy.ReplicaGroups;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -162,13 +163,20 @@ final class RangeTracker {
                 || !range.getLeaderNodeId().equals(nodeId)) {
             return;
         }
+        startLeadershipTransfer(range);
+    }
+
+    /** The leader first removes any learner. Does nothing unless another active voter is in sync. */
+    private void startLeadershipTransfer(TrackedRange range) {
         List<String> voters = range.info.getVoterNodeIds();
         voters.stream()
+                .filter(voter -> !voter.equals(range.getLeaderNodeId()))
                 .filter(range.info.inSyncNodeIds()::contains)
                 .filter(voter -> nodes.getCondition(voter) == Condition.ACTIVE
                         && nodes.getFacts(voter, 0).acceptsLeadership())
                 .min(Comparator.naturalOrder())
-                .ifPresent(voter -> startAssignment(new Assignment(rangeId, voters, voter, Reason.LEADER_BALANCE)));
+                .ifPresent(voter ->
+                        startAssignment(new Assignment(range.getRangeId(), voters, voter, Reason.LEADER_BALANCE)));
     }
 
     /** Leaves an empty range where it is, so that its import does not wait. Balancing moves it later. */
@@ -203,6 +211,14 @@ final class RangeTracker {
                 if (!range.hasExtraMembers()) {
                     // The leader may still be about to add the target.
                     sendDirective(range, voters, range.getLeaderNodeId());
+                }
+                // The leader's link to the only target may be cut. A new controller would forget the failed moves.
+                if (!hasLostTarget
+                        && assignment.reason() == Reason.REPAIR
+                        && !voters.containsAll(assignment.voterNodeIds())
+                        && voters.size() <= ClusterModel.MAX_REPLICAS
+                        && range.getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID) {
+                    startLeadershipTransfer(range);
                 }
             }
         }
