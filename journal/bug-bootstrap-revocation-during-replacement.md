@@ -11,4 +11,4 @@ Revoking every node's token would lock out an operator who revokes the old one t
 
 **Cost and what remains.** One optional field; nodes of the previous release are not listed. A revocation through a restarted node still revokes the new token, so the manual says to revoke first.
 
-**Test.** `BootstrapReplacementScenarioTest`.
+**Test.** `BootstrapReplacementScenarioTest`. Its `revocationThroughARestartedNodeRevokesTheOldToken` shows what remains, and is expected to fail.

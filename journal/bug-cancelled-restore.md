@@ -17,4 +17,4 @@ The controller's tokens would have had the same gap, and a comparison in the ran
 
 **Cost and what remains.** The command line sends two requests, and needs new nodes. A claim that is delayed in that gap can still end a running restore with 409. It changes no data, and the restore must be repeated.
 
-**Test.** `RestoreOrderScenarioTest`.
+**Test.** `RestoreOrderScenarioTest`. Its `delayedClaimLeavesALaterRestoreRunning` shows the gap, and is expected to fail.

@@ -18,6 +18,7 @@ which covers large entries that were admitted just as the stall began.
 | Never count stalled entries | Nothing would bound them |
 
 **Cost.** Beside stalled ranges, the first write to an idle range takes one more commit and a retry. Logs and deltas may then reach three eighths of the heap instead of a quarter.
-If more than a sixth of the heap is admitted within the first second or two of a stall, the node's bulk writes still wait for its end.
+If more than a sixth of the heap is admitted within the first second or two of a stall, the node's bulk writes still wait for its end. Exempting an eighth of the heap for them too would only move that threshold,
+and would admit large entries on a fuller heap. `largeEntriesAdmittedAtTheStartOfAStallLeaveMemoryForBulkWrites` shows it, and is expected to fail.
 
 **Tests.** `FollowerBudgetTest.rangesThatCannotCommitLeaveMemoryForAHealthyRange` and `largeEntriesAdmittedAtTheStartOfAStallLeaveMemoryForSmallUpdates`.

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FollowerBudgetTest extends AdmissionFixture {
     private static final long LOW_DISK_BYTES = LARGER_HEAP_BYTES - (1 << 20);
@@ -88,6 +89,19 @@ class FollowerBudgetTest extends AdmissionFixture {
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(addUser(0, 1)).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void largeEntriesAdmittedAtTheStartOfAStallLeaveMemoryForBulkWrites() {
+        splitAndStallAllButFirstRange();
+
+        startOperation("n1", 1, createLargeUpdate(1, 2_500_000));
+        startOperation("n1", 2, createLargeUpdate(2, 2_000_000));
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(propose(0, new Write(new IdInterval(0, CHUNK_SIZE - 1), "bulk", 1, createLargeUpdate(0, 200_000))))
+                .isEqualTo(Outcome.DONE);
     }
 
     /** Range 0 ends up on n1 and n4. The others keep n2, which is down, and n3, which answers only heartbeats. */

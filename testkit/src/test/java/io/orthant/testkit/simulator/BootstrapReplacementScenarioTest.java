@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BootstrapReplacementScenarioTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -21,6 +22,19 @@ class BootstrapReplacementScenarioTest {
         assertThat(revokeBootstrapToken("n1")).containsExactly("n2", "n3");
         assertThat(revokeBootstrapToken("n2")).isEmpty();
         assertThat(revokeBootstrapToken("n1")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void revocationThroughARestartedNodeRevokesTheOldToken() {
+        cluster.initialize();
+        cluster.getNode("n1").restartWithBootstrapToken("replacement");
+        cluster.waitUntilRecovered();
+
+        revokeBootstrapToken("n1");
+
+        assertThat(cluster.getNode("n2").findCore().getTokens().findPrincipal(SimulatedCluster.BOOTSTRAP_TOKEN))
+                .isNull();
     }
 
     private List<String> revokeBootstrapToken(String nodeId) {

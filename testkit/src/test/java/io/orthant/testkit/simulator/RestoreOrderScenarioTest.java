@@ -14,6 +14,7 @@ import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and abandonments that are slow, or that are delayed past a request through another node. */
 class RestoreOrderScenarioTest {
@@ -95,6 +96,34 @@ class RestoreOrderScenarioTest {
 
         IdleTimes times = awaitResult(core.getQueries().readIdleTimes("t:", "t:", TIMEOUT.toMillis()));
         assertThat(times.secondsByTag().get("t:a")).isBetween(10L, 25L);
+    }
+
+    /** Each repetition draws new epochs, and the delayed one is higher in about half of them. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void delayedClaimLeavesALaterRestoreRunning() {
+        for (int repetition = 0; repetition < 8; repetition++) {
+            CommandOptions options = new CommandOptions(TIMEOUT, awaitResult(earlier.issueFencingToken()), () -> {
+                simulation
+                        .getNetwork()
+                        .setInterceptor((sender, _, _) -> sender.equals(entryNodeId)
+                                ? Duration.ofSeconds(2).toNanos()
+                                : 0);
+                return false;
+            });
+            CompletableFuture<?> delayed = earlier.restoreBackup(new PendingSource(), options);
+            simulation.runFor(Duration.ofMillis(300));
+            PendingSource source = new PendingSource();
+            CompletableFuture<?> restore = later.restoreBackup(source);
+            simulation.waitUntil(() -> source.isLoadStarted, TIMEOUT);
+            simulation.getNetwork().setInterceptor(null);
+            simulation.waitUntil(delayed::isDone, TIMEOUT);
+            source.loadResult.complete(null);
+
+            simulation.waitUntil(restore::isDone, TIMEOUT);
+            assertThat(restore).isCompleted();
+            simulation.runFor(Duration.ofSeconds(3));
+        }
     }
 
     private static SimulatedCluster createCluster() {
