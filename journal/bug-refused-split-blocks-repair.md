@@ -8,6 +8,6 @@
 
 **Fix.** A range with a dead or draining voter is not reserved. The split is still requested, and waits for a repair that has started.
 
-**Cost and what remains.** A split may wait for that repair. A split that a limit refuses still ends with a timeout that does not name the limit.
+**Cost and what remains.** A split may wait for that repair. A [later fix](bug-split-limit-not-named.md) names the limit.
 
 **Test.** `PendingSplitTest`.

@@ -8,6 +8,7 @@ import io.orthant.server.placement.PlacementMessages.MemberRecord;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.PlacementMessages.ReportReply;
+import io.orthant.server.placement.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.policy.ImportGrid;
 import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.replica.LocalReplica;
@@ -175,6 +176,10 @@ final class Controller {
         }
     }
 
+    void handleSplitRefusal(SplitRefusal refusal) {
+        rangeCommands.recordRefusal(refusal);
+    }
+
     private long getPeriodNanos() {
         return Math.max(MIN_PERIOD_NANOS, directory.getNodes().size() * PERIOD_NANOS_PER_NODE);
     }
@@ -249,7 +254,7 @@ final class Controller {
                         ? createMemberDelta(pending, command.nodeId())
                         : null;
             case AdminCommand.Split command ->
-                rangeCommands.splitRange(command)
+                rangeCommands.splitRange(pending, command)
                         ? createDelta(pending, new IdInterval(Math.max(0, command.atId() - 1), command.atId()))
                         : null;
             case AdminCommand.Move command ->

@@ -9,6 +9,7 @@ import io.orthant.raft.Configuration;
 import io.orthant.server.placement.PlacementMessages.FindSplitDirective;
 import io.orthant.server.placement.PlacementMessages.MoveDirective;
 import io.orthant.server.placement.PlacementMessages.SplitDirective;
+import io.orthant.server.placement.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.policy.SplitPoints;
 import io.orthant.server.replica.LocalReplica;
 import io.orthant.server.replica.LocalReplicas;
@@ -97,6 +98,10 @@ final class DirectiveExecutor {
         if (replica != null && splittingRangeIds.add(directive.rangeId())) {
             replica.proposeSplit(directive.atId(), outcome -> {
                 splittingRangeIds.remove(directive.rangeId());
+                if (outcome == Outcome.TAG_LIMIT || outcome == Outcome.PRODUCER_LIMIT) {
+                    sync.sendToController(new SplitRefusal(
+                            directive.rangeId(), directive.generation(), outcome == Outcome.TAG_LIMIT));
+                }
                 reportOutcome(outcome);
             });
         }

@@ -5,6 +5,7 @@ import io.orthant.server.placement.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
 import io.orthant.server.placement.PlacementMessages.RelayedMessage;
+import io.orthant.server.placement.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.PlacementMessages.SurveyReply;
 import io.orthant.server.placement.PlacementMessages.SurveyRequest;
 import io.orthant.server.replica.LocalReplica;
@@ -71,6 +72,12 @@ public final class Placement {
         transport.register(AdminRequest.class, this::handleCommand);
         transport.register(SurveyRequest.class, this::handleSurvey);
         transport.register(RelayedMessage.class, this::handleRelayedMessage);
+        transport.register(SplitRefusal.class, (_, refusal) -> {
+            Controller current = findController();
+            if (current != null) {
+                current.handleSplitRefusal(refusal);
+            }
+        });
         replicas.addChangeListener(replica -> {
             monitor.publishReplica(replica);
             if (replica.isLeader()) {

@@ -32,7 +32,8 @@ public final class PlacementMessages {
             MetadataReply.class,
             StoreMetadataRequest.class,
             StoreMetadataReply.class,
-            RelayedMessage.class);
+            RelayedMessage.class,
+            SplitRefusal.class);
 
     private PlacementMessages() {}
 
@@ -122,6 +123,9 @@ public final class PlacementMessages {
             implements RelayableMessage {}
 
     public record SplitDirective(long rangeId, long generation, long atId) implements RelayableMessage {}
+
+    /** Tells the controller that a split exceeds the limit on tag references, or otherwise that on producers. */
+    public record SplitRefusal(long rangeId, long generation, boolean isTagLimit) {}
 
     /** Tells a leader to split its range at a point of its own choice, if there is a useful one. */
     public record FindSplitDirective(long rangeId, long generation, SplitReason reason) implements RelayableMessage {}

@@ -4,6 +4,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.placement.CommandQueue.PendingCommand;
 import io.orthant.server.placement.PlacementMessages.SplitDirective;
+import io.orthant.server.placement.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.policy.Assignment;
 import io.orthant.server.placement.policy.Assignment.Reason;
 import io.orthant.server.placement.policy.ClusterModel;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The admin commands that split or move ranges. Each method advances one and returns whether it has ended. A split waits
@@ -37,6 +39,12 @@ final class RangeCommands {
 
     /** Cutting and placing a range take about a second. If no import's ranges get ready for this long, imports stop waiting. */
     private static final long IMPORT_STALL_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+    /** A command gives up a split that a limit has refused for this long. A drop of tags frees their space sooner. */
+    private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Each round repeats the split, so a longer time without a refusal ends a series of them. */
+    private static final long MAX_REFUSAL_GAP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** From this size on, an empty range moves before it is cut into many, so that no node holds and places them all. */
     private static final int MIN_SPREADING_NODE_COUNT = 64;
@@ -136,10 +144,46 @@ final class RangeCommands {
         return !range.wasPlaced && environment.loop().getNanoTime() - range.pinnedUntilNanos >= 0;
     }
 
-    boolean splitRange(AdminCommand.Split command) {
+    void recordRefusal(SplitRefusal refusal) {
+        TrackedRange range = ranges.findCurrent(directory.getRoutes().findRouteOfRange(refusal.rangeId()));
+        if (range == null || range.getGeneration() != refusal.generation()) {
+            return;
+        }
+        long now = environment.loop().getNanoTime();
+        if (!refusal.equals(range.splitRefusal) || now - range.lastRefusalNanos > MAX_REFUSAL_GAP_NANOS) {
+            range.firstRefusalNanos = now;
+        }
+        range.splitRefusal = refusal;
+        range.lastRefusalNanos = now;
+    }
+
+    /** Returns the range's refusal if it is current, and has been repeated for {@link #REFUSAL_TIMEOUT_NANOS} during {@code pending}. */
+    private @Nullable SplitRefusal findLastingRefusal(PendingCommand pending, @Nullable TrackedRange range) {
+        if (range == null || range.splitRefusal == null || range.splitRefusal.generation() != range.getGeneration()) {
+            return null;
+        }
+        long durationNanos =
+                Math.min(range.lastRefusalNanos - range.firstRefusalNanos, range.lastRefusalNanos - pending.startNanos);
+        return durationNanos >= REFUSAL_TIMEOUT_NANOS
+                        && environment.loop().getNanoTime() - range.lastRefusalNanos <= MAX_REFUSAL_GAP_NANOS
+                ? range.splitRefusal
+                : null;
+    }
+
+    boolean splitRange(PendingCommand pending, AdminCommand.Split command) {
         operatorQuietEndNanos = environment.loop().getNanoTime() + OPERATOR_QUIET_NANOS;
         Route route = directory.getRoutes().findRoute(command.atId());
         if (route != null && route.getInterval().firstId() != command.atId()) {
+            SplitRefusal refusal = findLastingRefusal(pending, ranges.findCurrent(route));
+            if (refusal != null) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "range " + refusal.rangeId() + " cannot split, because one of its nodes is at its limit of "
+                                + (refusal.isTagLimit()
+                                        ? "tags times ranges; drop tags"
+                                        : "producers; wait until unused producer IDs expire")
+                                + ", or raise the heap of all nodes");
+            }
             requireBounds(route, List.of(command.atId()));
             return false;
         }
@@ -194,7 +238,7 @@ final class RangeCommands {
             if (!bounds.isEmpty() || range == null) {
                 requireBounds(route, bounds);
                 importedRangeIds.add(route.getRangeId());
-                isPrepared = false;
+                isPrepared &= findLastingRefusal(pending, range) != null;
             } else if (range.info.load().storedBytes() <= MAX_EMPTY_BYTES) {
                 range.plannedBytes = grid.getPlannedBytes(route.getInterval());
                 range.announcedAtNanos = now;

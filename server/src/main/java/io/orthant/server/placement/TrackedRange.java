@@ -2,6 +2,7 @@ package io.orthant.server.placement;
 
 import io.orthant.raft.Configuration;
 import io.orthant.server.placement.PlacementMessages.RangeReport;
+import io.orthant.server.placement.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.policy.Assignment;
 import io.orthant.server.placement.policy.ClusterModel;
 import java.util.List;
@@ -43,6 +44,13 @@ final class TrackedRange {
     boolean awaitsPlacement;
 
     boolean wasPlaced;
+
+    /** The last of a series of refusals, which lasted from {@code firstRefusalNanos} to {@code lastRefusalNanos}. */
+    @Nullable
+    SplitRefusal splitRefusal;
+
+    long firstRefusalNanos;
+    long lastRefusalNanos;
 
     TrackedRange(RangeInfo info, long nowNanos) {
         this.info = info;

@@ -189,15 +189,16 @@ final class Proposer {
             callback.accept(Outcome.WRONG_RANGE);
         } else if (isMoving
                 || !isSettled
-                || !ProducerBudget.admitsSplit(
-                        term.applier().getProducers(), combineLimits().producerUsagePercent())
                 || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
                 || !term.canChangeConfiguration()) {
             callback.accept(Outcome.BUSY);
+        } else if (!ProducerBudget.admitsSplit(
+                term.applier().getProducers(), combineLimits().producerUsagePercent())) {
+            callback.accept(Outcome.PRODUCER_LIMIT);
         } else if (TagNameUsage.getReferenceBytes(term.applier().getView().data())
                 > combineLimits().freeTagReferenceBytes()) {
             memory.getTagBudget().recordRefusal();
-            callback.accept(Outcome.BUSY);
+            callback.accept(Outcome.TAG_LIMIT);
         } else {
             propose(
                     configuration.withNextGeneration(),

@@ -1,11 +1,16 @@
 package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.PlacementMessages.SplitDirective;
+import io.orthant.server.replica.ReplicaMessages.LimitReport;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +42,53 @@ class PendingSplitTest {
 
         assertThat(split).isNotDone();
         assertThat(getVoters(cluster)).hasSize(3).doesNotContain(failedId);
+    }
+
+    @Test
+    void splitThatALimitRefusesNamesTheLimit() {
+        PlacementCluster cluster = createClusterAtTheReferenceLimit(Duration.ofMinutes(10));
+
+        assertThatThrownBy(() -> cluster.await(cluster.getAdmin().split(1 << 16, Duration.ofSeconds(10))))
+                .hasMessageContaining("drop tags");
+    }
+
+    @Test
+    void splitWaitsForALimitThatEndsWithinSeconds() {
+        PlacementCluster cluster = createClusterAtTheReferenceLimit(Duration.ofMillis(1500));
+
+        cluster.await(cluster.getAdmin().split(1 << 16, Duration.ofSeconds(10)));
+
+        assertThat(cluster.listRanges()).hasSize(2);
+    }
+
+    @Test
+    void importStopsWaitingForASplitThatALimitRefuses() {
+        PlacementCluster cluster = createClusterAtTheReferenceLimit(Duration.ofMinutes(10));
+
+        CompletableFuture<?> preparation = cluster.getAdmin().prepareImport(new IdInterval(0, (1 << 24) - 1), 1L << 30);
+        cluster.runFor(10);
+
+        assertThat(preparation).isCompleted();
+        assertThat(cluster.listRanges()).hasSize(1);
+    }
+
+    /** A follower of range 0 reports for {@code duration} that it has no space for references to tags. */
+    private static PlacementCluster createClusterAtTheReferenceLimit(Duration duration) {
+        PlacementCluster cluster = PlacementCluster.found(1, 3, 0);
+        cluster.runFor(10);
+        cluster.await(cluster.addUsers("tag", new long[] {1}));
+        String leaderNodeId =
+                Objects.requireNonNull(cluster.listRanges().getFirst().leaderNodeId());
+        PlacementCluster.TestNode follower = cluster.getNode(leaderNodeId.equals("n1") ? "n2" : "n1");
+        LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, 1, null, false);
+        long endNanos = cluster.simulation.getNanoTime() + duration.toNanos();
+        follower.process().getEnvironment().loop().repeat(Duration.ofMillis(100).toNanos(), () -> {
+            if (cluster.simulation.getNanoTime() < endNanos) {
+                follower.process().getTransport().send(leaderNodeId, Transport.Lane.INTERACTIVE, report);
+            }
+        });
+        cluster.runFor(1);
+        return cluster;
     }
 
     private static List<String> getVoters(PlacementCluster cluster) {

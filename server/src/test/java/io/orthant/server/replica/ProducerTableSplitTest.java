@@ -48,7 +48,7 @@ class ProducerTableSplitTest extends ReplicaHostFixture {
             outcome = simulation.awaitResult(result);
         }
 
-        assertThat(outcome).isEqualTo(Outcome.BUSY);
+        assertThat(outcome).isEqualTo(Outcome.PRODUCER_LIMIT);
         assertThat(chunkIndex).isLessThan(10);
         assertThat(proposeAs("new", 1)).isEqualTo(Outcome.PRODUCER_LIMIT);
         assertThat(proposeAs(toProducerId(7), 6)).isEqualTo(Outcome.DONE);

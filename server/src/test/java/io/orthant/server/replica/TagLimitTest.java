@@ -78,7 +78,7 @@ class TagLimitTest extends AdmissionFixture {
         LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 4_500, Long.MAX_VALUE, 1, null, false);
         processes.get("n3").getTransport().send("n1", Transport.Lane.INTERACTIVE, report);
 
-        assertThat(proposeSplit(5)).isEqualTo(Outcome.BUSY);
+        assertThat(proposeSplit(5)).isEqualTo(Outcome.TAG_LIMIT);
         assertThat(addTags("t:", 0, 1_000)).isEqualTo(Outcome.DONE);
         assertThat(awaitOutcome(startOperation("n1", 10, createUpdate(Kind.ADD, "t:", 0, 1_000, 10 * CHUNK_SIZE))))
                 .isEqualTo(Outcome.TAG_LIMIT);

@@ -49,7 +49,9 @@ final class CursorClient {
         long deadlineNanos = environment.loop().getNanoTime() + timeout.toNanos();
         environment.loop().execute(() -> {
             long requestId = environment.random().nextLong();
-            calls.put(requestId, new Call(new CursorRequest(requestId, producerId, proposal), deadlineNanos, result));
+            calls.put(
+                    requestId,
+                    new Call(new CursorRequest(requestId, producerId, proposal, null), deadlineNanos, result));
             sendAttempt(requestId, 0);
         });
         return result;
@@ -71,16 +73,23 @@ final class CursorClient {
             return;
         }
         String nodeId = leaderNodeId == null ? route.getPreferredNodeId() : leaderNodeId;
+        CursorRequest request = call.request();
         if (attemptIndex > 0) {
+            request = new CursorRequest(requestId, request.producerId(), request.proposal(), environment.nodeId());
             List<Member> voters = route.descriptor().configuration().getVoters();
             nodeId = voters.get(attemptIndex % voters.size()).nodeId();
             view.requestRefresh(new IdInterval(0, 0));
         }
-        transport.send(nodeId, Transport.Lane.INTERACTIVE, call.request());
+        transport.send(nodeId, Transport.Lane.INTERACTIVE, request);
         environment.loop().schedule(RETRY_NANOS, () -> sendAttempt(requestId, attemptIndex + 1));
     }
 
     private void handleReply(CursorReply reply) {
+        String originNodeId = reply.originNodeId();
+        if (originNodeId != null && !originNodeId.equals(environment.nodeId())) {
+            transport.send(originNodeId, Transport.Lane.INTERACTIVE, reply);
+            return;
+        }
         Call call = calls.get(reply.requestId());
         if (call == null) {
             return;

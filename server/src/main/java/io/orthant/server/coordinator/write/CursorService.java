@@ -51,6 +51,13 @@ final class CursorService {
 
     private void handleRequest(String senderNodeId, CursorRequest request) {
         LocalReplica replica = replicas.findReplicaContaining(0);
+        // The origin's link to the leader may be cut. A forwarded request is not forwarded again.
+        if (replica != null && senderNodeId.equals(request.originNodeId()) && !replica.isLeader()) {
+            String leaderNodeId = replica.getLeaderNodeId();
+            if (leaderNodeId != null && !leaderNodeId.equals(senderNodeId)) {
+                transport.send(leaderNodeId, Transport.Lane.INTERACTIVE, request);
+            }
+        }
         ReadView view = replica == null ? null : replica.getView();
         if (replica == null || view == null || view.leaderTerm() == 0 || !busyProducerIds.add(request.producerId())) {
             sendReply(senderNodeId, request, replica, null, false);
@@ -88,6 +95,6 @@ final class CursorService {
         transport.send(
                 nodeId,
                 Transport.Lane.INTERACTIVE,
-                new CursorReply(request.requestId(), cursor, exceedsLimit, leaderNodeId));
+                new CursorReply(request.requestId(), cursor, exceedsLimit, leaderNodeId, request.originNodeId()));
     }
 }

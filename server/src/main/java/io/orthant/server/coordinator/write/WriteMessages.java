@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.write;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.replica.Cursors.Cursor;
 import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
@@ -59,15 +60,27 @@ public final class WriteMessages {
 
     public record LeaderProbeReply(List<ReplicaReport> reports) {}
 
-    /** Asks the leader of the first range to store {@code proposal} if its sequence follows that of the stored cursor. */
-    public record CursorRequest(long requestId, String producerId, Cursor proposal) {}
+    /**
+     * Asks the leader of the first range to store {@code proposal} if its sequence follows that of the stored cursor.
+     *
+     * @param originNodeId the node that awaits the reply, if a follower may forward its request
+     */
+    public record CursorRequest(
+            long requestId,
+            String producerId,
+            Cursor proposal,
+            @OptionalField(1) @Nullable String originNodeId) {}
 
-    /** @param cursor the stored cursor, or null if the request must be repeated */
+    /**
+     * @param cursor the stored cursor, or null if the request must be repeated
+     * @param originNodeId that of the request
+     */
     public record CursorReply(
             long requestId,
             @Nullable Cursor cursor,
             boolean exceedsLimit,
-            @Nullable String leaderNodeId) {}
+            @Nullable String leaderNodeId,
+            @OptionalField(1) @Nullable String originNodeId) {}
 
     /** What a replica on the sending node knows of its range. */
     public record ReplicaReport(

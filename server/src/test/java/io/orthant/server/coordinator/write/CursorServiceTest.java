@@ -51,10 +51,10 @@ class CursorServiceTest {
                 .start();
 
         for (String producerId : List.of("first", "second")) {
-            handlers.getFirst().handleMessage("n1", new CursorRequest(1, producerId, new Cursor(1, "value")));
+            handlers.getFirst().handleMessage("n1", new CursorRequest(1, producerId, new Cursor(1, "value"), null));
         }
         callbacks.forEach(callback -> callback.onOutcome(Outcome.NOT_LEADER, 0));
-        handlers.getFirst().handleMessage("n1", new CursorRequest(1, "third", new Cursor(1, "value")));
+        handlers.getFirst().handleMessage("n1", new CursorRequest(1, "third", new Cursor(1, "value"), null));
         callbacks.getLast().onOutcome(Outcome.DONE, 0);
 
         assertThat(replies).map(CursorReply::exceedsLimit).containsExactly(false, true, false);
