@@ -193,6 +193,11 @@ final class AdminClient implements ClusterAdmin {
                         ErrorCode.RANGE_UNAVAILABLE,
                         "node " + environment.nodeId() + " has not received the cluster's metadata yet");
             }
+            if (!directory.isSelfListed()) {
+                throw new OrthantException(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "the placement controller has not listed node " + environment.nodeId() + " yet");
+            }
         }));
     }
 

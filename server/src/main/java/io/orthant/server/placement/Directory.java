@@ -93,6 +93,14 @@ final class Directory {
         return member == null ? 0 : member.version();
     }
 
+    /** Returns whether a controller has listed this node or made it a member of the system range, so that revocations wait for it. */
+    boolean isSelfListed() {
+        Route systemRoute = routes.findSystemRoute();
+        return getMemberVersion(self.nodeId()) > 0
+                || (systemRoute != null
+                        && systemRoute.descriptor().configuration().findMember(self.nodeId()) != null);
+    }
+
     long getAcceptedAddressVersion() {
         return acceptedAddressVersion;
     }

@@ -28,7 +28,11 @@ final class DirectoryView implements ClusterView {
     }
 
     void updateReadiness() {
-        isReady = isReady || (isNodeStarted.getAsBoolean() && directory.isFounded() && findRoute(0) != null);
+        isReady = isReady
+                || (isNodeStarted.getAsBoolean()
+                        && directory.isFounded()
+                        && directory.isSelfListed()
+                        && findRoute(0) != null);
     }
 
     @Override

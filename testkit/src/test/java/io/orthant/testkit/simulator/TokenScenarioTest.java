@@ -10,6 +10,7 @@ import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.placement.CommandOptions;
 import io.orthant.server.placement.PlacementMessages;
+import io.orthant.server.placement.PlacementMessages.ReportReply;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
@@ -242,7 +243,6 @@ class TokenScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void nodeThatIsCutOffRightAfterItsJoinIsPendingOrRefusesTheToken() {
         SimulatedCluster growing =
                 new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(4, 16 << 20), _ -> "", 3);
@@ -257,6 +257,39 @@ class TokenScenarioTest {
 
         List<String> pendingNodeIds =
                 growth.awaitResult(founder.findCore().getTokens().revokeToken(NAME, TIMEOUT));
+
+        TokenRegistry tokens = joiner.findCore().getTokens();
+        boolean isAccepted = growth.awaitResult(
+                tokens.awaitFreshness().handle((_, failure) -> failure == null && tokens.findPrincipal(TOKEN) != null));
+        assertThat(isAccepted && !pendingNodeIds.contains(joiner.getNodeId()))
+                .as("accepts the token without being pending")
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void nodeThatOnlyAFailedControllerHasListedIsPendingOrRefusesTheToken() {
+        SimulatedCluster growing =
+                new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(4, 16 << 20), _ -> "", 3);
+        Simulation growth = growing.getSimulation();
+        growing.initialize();
+        SimulatedNode founder = growing.getNode("n1");
+        growth.awaitResult(addToken(founder, NAME, TOKEN));
+        SimulatedNode joiner = growing.addNode();
+        growth.waitUntil(
+                () -> joiner.findCore() != null
+                        && joiner.findCore().getView().getNodes().size() == 4,
+                TIMEOUT);
+        growth.getNetwork()
+                .setInterceptor((_, receiver, message) ->
+                        message instanceof ReportReply && !receiver.equals(joiner.getNodeId()) ? Interceptor.DROP : 0);
+        growth.waitUntil(() -> joiner.findCore().getView().isReady(), TIMEOUT);
+        growth.getNetwork().isolateNode(joiner.getNodeId());
+        growth.getNetwork().isolateNode(founder.getNodeId());
+        growth.getNetwork().setInterceptor(null);
+
+        List<String> pendingNodeIds =
+                growth.awaitResult(growing.getNode("n2").findCore().getTokens().revokeToken(NAME, TIMEOUT));
 
         TokenRegistry tokens = joiner.findCore().getTokens();
         boolean isAccepted = growth.awaitResult(
