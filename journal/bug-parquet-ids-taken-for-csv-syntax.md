@@ -21,6 +21,8 @@ Numbers stay unquoted, so that `1.23457E+18` in a text column is still refused a
 
 - An entirely unquoted header turns on the check for text exports without quoting, which refuses valid values with commas and line ends. That check now accepts a quote around any name.
 - Taking an unquoted `userid` below a quoted header for data would have needed no change in the command line. But it loads a user `user_id` when files of R and pandas are concatenated.
+- The first fix quoted every ID that is no number. An independent tester (a model), area `client-fixes2`, found that quotes also make a node refuse two backslashes and keep a leading U+FEFF,
+  so a deletion missed its user. Such IDs are unquoted again; `readsBackslashesAndAByteOrderMarkOfParquetIdsAsInCsv` shows it.
 
 ## Cost
 

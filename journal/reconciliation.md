@@ -64,7 +64,7 @@ A step that does nothing now says so (`TagStep.NOT_APPLIED`), and a revocation r
 
 - Such an election waits for every member of the cluster, also for one that holds nothing of the range. That includes the start of a copied cluster,
   and a full restart on a file system without birth times. A node that is gone must be removed, or started empty.
-- `Reconcile` is a new command of log format 3. Nodes of 69a9d54 do not answer the survey, so none ever receives it.
+- `Reconcile` is a new command of log format 3. Nodes of 69a9d54 do not answer the survey, so none that runs receives it ([one did](bug-operator-step-ends-old-node.md)).
 - With the option, a replace that is staged in the range is discarded there, even if it was complete.
 
 ## What remains

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 /** Formats CSV without creating a string per value. Each append adds a field and its separator. */
 final class CsvBuffer {
     private static final int MAX_LONG_LENGTH = 20;
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final Pattern PLAIN_NAME = Pattern.compile("[^,;|\"\\p{Cntrl}]+");
 
     private final byte[] digits = new byte[MAX_LONG_LENGTH];
@@ -43,16 +44,27 @@ final class CsvBuffer {
     }
 
     /**
-     * Quotes that the name of the ID column lacks state that a value is no header, type or footer. A number gets none, so that a
-     * node still refuses one that was rounded before it became text.
+     * Quotes that the name of the ID column lacks state that a value is no header, type or footer. Other values get none, since a
+     * node then refuses a rounded number, removes a byte order mark, and takes backslashes as written.
      */
     void appendTextId(byte[] utf8) {
-        int digitIndex = utf8.length > 1 && utf8[0] == '-' ? 1 : 0;
-        if (utf8.length == 0 || (utf8[digitIndex] >= '0' && utf8[digitIndex] <= '9')) {
-            appendText(utf8);
-        } else {
+        if (canResembleSyntax(utf8)) {
             appendQuoted(utf8);
+        } else {
+            appendText(utf8);
         }
+    }
+
+    private static boolean canResembleSyntax(byte[] utf8) {
+        for (byte character : utf8) {
+            if (character == '\\') {
+                return false;
+            }
+        }
+        int digitIndex = utf8.length > 1 && utf8[0] == '-' ? 1 : 0;
+        return utf8.length > 0
+                && (utf8[digitIndex] < '0' || utf8[digitIndex] > '9')
+                && Arrays.mismatch(utf8, BYTE_ORDER_MARK) != BYTE_ORDER_MARK.length;
     }
 
     /** A quoted name shows that the quotes in the rows are those of CSV. For the ID column, see {@link #appendTextId}. */

@@ -11,7 +11,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -67,9 +66,8 @@ final class SourceList implements Closeable {
                     "standard input", "", 0, false, false, null, null, () -> new PipeInputStream(System.in)));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-                for (Path file : files.filter(entry -> !Files.isDirectory(entry))
-                        .sorted(Comparator.comparing(Path::toString, FileOrder.BY_NAME))
-                        .toList()) {
+                for (Path file : FileOrder.sortByName(
+                        files.filter(entry -> !Files.isDirectory(entry)).toList(), Path::toString)) {
                     if (isDataFile(path.relativize(file).toString(), file.toString())) {
                         add(file);
                     }
@@ -132,9 +130,7 @@ final class SourceList implements Closeable {
             throw new IllegalArgumentException(path + " is an office document; save it as CSV in UTF-8");
         }
         // In the order of a directory's files. The archive's own is that of the file system that it was made on.
-        for (ZipEntry entry : archive.stream()
-                .sorted(Comparator.comparing(ZipEntry::getName, FileOrder.BY_NAME))
-                .toList()) {
+        for (ZipEntry entry : FileOrder.sortByName(archive.stream().toList(), ZipEntry::getName)) {
             String location = path + ":" + entry.getName();
             if (!entry.isDirectory() && isDataFile(entry.getName(), location)) {
                 String fileName = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.RecoveryGate;
@@ -80,6 +81,7 @@ final class RangeReconciler {
     /** The voters of each candidate whose nodes have answered with a tombstone. No route may show their removal any more. */
     private final Map<Replica, Set<Integer>> deletedReplicaIds = new HashMap<>();
 
+    private final Map<String, Long> contactExpiryTicks = new HashMap<>();
     private Map<Replica, LogSummary> surveyedLogs = Map.of();
     private long tickCount;
     private long surveyTick;
@@ -167,14 +169,41 @@ final class RangeReconciler {
                 && waits.entrySet().stream()
                         .anyMatch(
                                 entry -> entry.getValue().isTrusted && needsSurvey(entry.getKey(), entry.getValue()))) {
-            handleReplies(surveyedLogs, surveyor.getReplies(), false);
-            surveyor.cancelSurvey();
+            finishPartialSurvey(silentNodeIds);
         } else if ((tickCount - surveyTick) % RESEND_TICKS == 0) {
             String cause = "may lack acknowledged writes, and wait for nodes " + silentNodeIds
                     + ", which may hold a newer state of them. Start those nodes, on an empty data directory if"
-                    + " their disks are lost, or remove them";
+                    + " their disks are lost, or remove them. Upgrade those that run an earlier release";
             waits.values().stream().filter(wait -> !wait.isTrusted).forEach(wait -> wait.cause = cause);
             surveyor.resendRequests();
+        }
+    }
+
+    /** A node of an earlier release takes part in elections, ignores surveys, and exits at the entry that follows one. */
+    private void finishPartialSurvey(List<String> silentNodeIds) {
+        List<String> runningNodeIds = silentNodeIds.stream()
+                .filter(nodeId -> tickCount < contactExpiryTicks.getOrDefault(nodeId, 0L))
+                .toList();
+        Map<Replica, LogSummary> logs = new LinkedHashMap<>(surveyedLogs);
+        waits.forEach((replica, wait) -> {
+            List<String> memberNodeIds = replica.getRaft().getLog().getLatestConfiguration().members().stream()
+                    .map(Member::nodeId)
+                    .filter(runningNodeIds::contains)
+                    .toList();
+            if (wait.isTrusted && !memberNodeIds.isEmpty()) {
+                wait.cause = "wait for nodes " + memberNodeIds + ", which run but do not answer, as nodes of an earlier"
+                        + " release. Upgrade those nodes, or stop them";
+                logs.remove(replica);
+            }
+        });
+        handleReplies(logs, surveyor.getReplies(), false);
+        surveyor.cancelSurvey();
+    }
+
+    /** Takes a Raft message from {@code nodeId}. */
+    void recordContact(String nodeId) {
+        if (!waits.isEmpty()) {
+            contactExpiryTicks.put(nodeId, tickCount + WAIT_EXPIRY_TICKS);
         }
     }
 

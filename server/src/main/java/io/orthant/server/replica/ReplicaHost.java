@@ -147,6 +147,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         startTasks.addFirst(() -> pollCatchUp(
                 new ArrayList<>(replicas.keySet()), environment.loop().getNanoTime() + catchUpTimeout.toNanos()));
         transport.register(RaftFrame.class, (nodeId, frame) -> {
+            reconciler.recordContact(nodeId);
             if (channel != null) {
                 channel.handleFrame(nodeId, frame);
             }

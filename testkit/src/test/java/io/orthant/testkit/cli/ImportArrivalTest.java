@@ -438,6 +438,31 @@ class ImportArrivalTest {
     }
 
     @Test
+    void quitSignalAbortsAReplaceFromAPipe() throws Exception {
+        OrthantClient client = CLIENTS.get(IdType.INTEGER);
+        client.update(List.of(Update.add("quitting", 1, 2, 3, 4)));
+        String url = CLUSTERS.get(IdType.INTEGER).getNode("n1").httpUrl();
+        Process process = new ProcessBuilder(
+                        "../bin/orthant", "import", "-", "--tag", "quitting", "--replace", "--url", url)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+
+        try (OutputStream pipe = process.getOutputStream()) {
+            // This exceeds the buffer of the pipe, so the command is reading when it returns.
+            pipe.write("1\n".repeat(1 << 20).getBytes(UTF_8));
+            pipe.flush();
+            assertThat(new ProcessBuilder("sh", "-c", "kill -QUIT " + process.pid())
+                            .start()
+                            .waitFor())
+                    .isZero();
+        }
+
+        assertThat(process.waitFor()).isNotZero();
+        assertThat(client.count("quitting")).isEqualTo(4);
+    }
+
+    @Test
     void emptyListWithTheNameOfAPartEmptiesItsTag() throws Exception {
         OrthantClient client = CLIENTS.get(IdType.INTEGER);
         client.update(List.of(Update.add("job:part-time", 1)));
@@ -533,6 +558,12 @@ class ImportArrivalTest {
     void readsParquetRowsThatResembleTheSyntaxOfATextTable() throws Exception {
         assertThat(importParquet("id-like-syntax.parquet", "word", TableColumns.parse(null, "word")))
                 .containsExactlyInAnyOrder("word:text=---", "word:word=user_id", "word:x=(3 rows)", "word:a,b=bob");
+    }
+
+    @Test
+    void readsBackslashesAndAByteOrderMarkOfParquetIdsAsInCsv() throws Exception {
+        assertThat(importParquet("id-with-escapes.parquet", "escapes", TableColumns.DEFAULT))
+                .containsExactlyInAnyOrder("escapes=alice", "escapes=CORP\\\\tom");
     }
 
     @Test

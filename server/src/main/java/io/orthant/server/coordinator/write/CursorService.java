@@ -28,6 +28,11 @@ final class CursorService {
     /** Leaves room for a year of 30,000 proposals per second in one term. */
     private static final int TERM_SHIFT = 40;
 
+    /** An accepted loss raises the term far above this, where its shift would overflow. The applied index then takes its role. */
+    private static final long MIN_LARGE_TERM = 1L << 22;
+
+    private static final int INDEX_SHIFT = 24;
+
     /** Changes nothing. Its commit proves that this node still leads, and so that the returned cursor is current. */
     private static final Operation READ_BARRIER = Cursors.createUpdate("", Cursor.ABSENT);
 
@@ -73,7 +78,7 @@ final class CursorService {
         Operation operation = isSuccessor && !exceedsLimit
                 ? Cursors.createUpdate(request.producerId(), request.proposal())
                 : READ_BARRIER;
-        lastSequence = Math.max(lastSequence, view.leaderTerm() << TERM_SHIFT) + 1;
+        lastSequence = Math.max(lastSequence, computeSequenceFloor(view)) + 1;
         replica.proposeWrite(
                 new Write(view.descriptor().interval(), PRODUCER_ID, lastSequence, operation), (outcome, _) -> {
                     busyProducerIds.remove(request.producerId());
@@ -83,6 +88,13 @@ final class CursorService {
                             : null;
                     sendReply(senderNodeId, request, replica, result, exceedsLimit);
                 });
+    }
+
+    /** Exceeds the sequences of all earlier leaders. */
+    private static long computeSequenceFloor(ReadView view) {
+        return view.leaderTerm() < MIN_LARGE_TERM
+                ? view.leaderTerm() << TERM_SHIFT
+                : (MIN_LARGE_TERM << TERM_SHIFT) + (view.appliedIndex() << INDEX_SHIFT);
     }
 
     private void sendReply(

@@ -14,6 +14,7 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.Write;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,5 +59,35 @@ class CursorServiceTest {
         callbacks.getLast().onOutcome(Outcome.DONE, 0);
 
         assertThat(replies).map(CursorReply::exceedsLimit).containsExactly(false, true, false);
+    }
+
+    @Test
+    @SuppressWarnings("unchecked")
+    void sequencesAscendAcrossLeadersAlsoAfterAnAcceptedLoss() {
+        RangeDescriptor descriptor =
+                new RangeDescriptor(IdInterval.ALL, new Configuration(1, List.of(new Member(1, "n1", true)), 2));
+        List<Long> sequences = new ArrayList<>();
+        for (long term : List.of(1L, 9L, (1L << 45) + (1 << 23), (1L << 45) + (1 << 24), (1L << 45) + (1 << 24) + 1)) {
+            ReadView view = new ReadView(descriptor, 10 + 2 * sequences.size(), term, null, Map.of(), null, null, 0);
+            List<Transport.Handler<CursorRequest>> handlers = new ArrayList<>();
+            LocalReplica replica = implementPartly(
+                    LocalReplica.class,
+                    Map.of(
+                            "getView",
+                            _ -> view,
+                            "proposeWrite",
+                            arguments -> sequences.add(((Write) arguments[0]).sequence())));
+            Transport transport = implementPartly(
+                    Transport.class,
+                    Map.of("register", arguments -> handlers.add((Transport.Handler<CursorRequest>) arguments[1])));
+            new CursorService(
+                            transport,
+                            implementPartly(LocalReplicas.class, Map.of("findReplicaContaining", _ -> replica)))
+                    .start();
+
+            handlers.getFirst().handleMessage("n1", new CursorRequest(1, "first", new Cursor(1, "value"), null));
+        }
+
+        assertThat(sequences).hasSize(5).isSorted().doesNotHaveDuplicates();
     }
 }

@@ -1,0 +1,13 @@
+# SIGQUIT to a pipeline committed a partial replace
+
+Found by an independent tester (a model), area `client-fixes2`. It is the rest of [the interrupted pipeline](bug-interrupted-pipeline-commits.md), and 69a9d54 shows it too.
+
+**How it showed.** After Ctrl-\, `PROGRAM | orthant import - --replace` replaced the tag by the users read so far, every time.
+
+**Cause.** The signal ends the writer, but a JVM only prints its threads. The reader saw a normal end of input, and no shutdown.
+
+**Fix.** The launcher gives `import` and `delete-users` the option `-Xrs`, so each signal has its default effect. These commands have no shutdown hook to lose.
+
+**Limit.** A Java program that passes `System.in` to the client needs that option itself, since the JVM reserves SIGQUIT otherwise.
+
+**Test.** `ImportArrivalTest.quitSignalAbortsAReplaceFromAPipe`.
