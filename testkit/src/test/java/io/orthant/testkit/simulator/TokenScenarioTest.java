@@ -244,12 +244,9 @@ class TokenScenarioTest {
 
     @Test
     void nodeThatIsCutOffRightAfterItsJoinIsPendingOrRefusesTheToken() {
-        SimulatedCluster growing =
-                new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(4, 16 << 20), _ -> "", 3);
+        SimulatedCluster growing = createGrowingCluster();
         Simulation growth = growing.getSimulation();
-        growing.initialize();
         SimulatedNode founder = growing.getNode("n1");
-        growth.awaitResult(addToken(founder, NAME, TOKEN));
         SimulatedNode joiner = growing.addNode();
         growth.waitUntil(
                 () -> joiner.findCore() != null && joiner.findCore().getTokens().findPrincipal(TOKEN) != null, TIMEOUT);
@@ -258,23 +255,15 @@ class TokenScenarioTest {
         List<String> pendingNodeIds =
                 growth.awaitResult(founder.findCore().getTokens().revokeToken(NAME, TIMEOUT));
 
-        TokenRegistry tokens = joiner.findCore().getTokens();
-        boolean isAccepted = growth.awaitResult(
-                tokens.awaitFreshness().handle((_, failure) -> failure == null && tokens.findPrincipal(TOKEN) != null));
-        assertThat(isAccepted && !pendingNodeIds.contains(joiner.getNodeId()))
-                .as("accepts the token without being pending")
-                .isFalse();
+        checkIsPendingOrRefusesToken(growth, joiner, pendingNodeIds);
     }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void nodeThatOnlyAFailedControllerHasListedIsPendingOrRefusesTheToken() {
-        SimulatedCluster growing =
-                new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(4, 16 << 20), _ -> "", 3);
+        SimulatedCluster growing = createGrowingCluster();
         Simulation growth = growing.getSimulation();
-        growing.initialize();
         SimulatedNode founder = growing.getNode("n1");
-        growth.awaitResult(addToken(founder, NAME, TOKEN));
         SimulatedNode joiner = growing.addNode();
         growth.waitUntil(
                 () -> joiner.findCore() != null
@@ -291,6 +280,20 @@ class TokenScenarioTest {
         List<String> pendingNodeIds =
                 growth.awaitResult(growing.getNode("n2").findCore().getTokens().revokeToken(NAME, TIMEOUT));
 
+        checkIsPendingOrRefusesToken(growth, joiner, pendingNodeIds);
+    }
+
+    /** Three of four nodes run, and know the token. */
+    private static SimulatedCluster createGrowingCluster() {
+        SimulatedCluster growing =
+                new SimulatedCluster(1, SimulatedCluster.Settings.ofManualPlacement(4, 16 << 20), _ -> "", 3);
+        growing.initialize();
+        growing.getSimulation().awaitResult(addToken(growing.getNode("n1"), NAME, TOKEN));
+        return growing;
+    }
+
+    private static void checkIsPendingOrRefusesToken(
+            Simulation growth, SimulatedNode joiner, List<String> pendingNodeIds) {
         TokenRegistry tokens = joiner.findCore().getTokens();
         boolean isAccepted = growth.awaitResult(
                 tokens.awaitFreshness().handle((_, failure) -> failure == null && tokens.findPrincipal(TOKEN) != null));
