@@ -162,8 +162,7 @@ def test_pages_and_exports_users(client: Client, tmp_path: Path) -> None:
 
 def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     client.save_tag("saved", a)
-    pending_sources = [b]
-    long_expression = "saved" + " OR saved" * 1000  # The nodes keep no replaced version for it.
+    pending_sources = [c, b]
     send_query = client._query
 
     def save_after_plan(*arguments: Any, **fields: Any) -> Any:
@@ -174,17 +173,15 @@ def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatc
 
     with monkeypatch.context() as patch:
         patch.setattr(client, "_query", save_after_plan)
-        assert list(client.iterate_users("saved")) == sorted(A)
-        pending_sources = [c, b]
         with pytest.raises(orthant.TagIncompleteError, match='"saved"'):
-            list(client.iterate_users(long_expression))
-        client.export_users(long_expression, tmp_path / "users.txt")
+            list(client.iterate_users("saved"))
+        client.export_users("saved", tmp_path / "users.txt")
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(C)
 
     with monkeypatch.context() as patch:
         patch.setattr(client, "_query", save_after_plan)
         pending_sources = [a] * 100
-        client.export_users(long_expression, tmp_path / "users.txt")
+        client.export_users("saved", tmp_path / "users.txt")
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(A)
     assert client.drop_tags(["saved", "absent"]) == 1
     assert client.drop_prefix("saved") == 0

@@ -132,13 +132,11 @@ class ApiContractTest {
     void exportsNoPartOfAnOutdatedPlan() {
         OrthantClient client = cluster.getClient();
         client.saveTag("exported", "a");
-        // The nodes keep no replaced version for so long an expression.
-        String expression = "exported" + " OR exported".repeat(1_000);
-        JsonNode version = api.post("/v1/export/plan", "{'expression': '" + expression + "'}")
+        JsonNode version = api.post("/v1/export/plan", "{'expression': 'exported'}")
                 .getJson()
                 .get("version");
-        String part = "{'expression': '" + expression + "', 'to_id': 65536, 'version': " + version + "}";
-        Export export = client.export(expression, QueryOptions.DEFAULT);
+        String part = "{'expression': 'exported', 'to_id': 65536, 'version': " + version + "}";
+        Export export = client.export("exported", QueryOptions.DEFAULT);
         assertThat(api.post("/v1/export", part).getText()).isEqualTo("1\n2\n");
 
         client.saveTag("exported", "ANY(age:*)");
@@ -148,23 +146,6 @@ class ApiContractTest {
         export.forEach(userIds::add);
         assertThat(userIds).containsExactly(1L, 2L, 70000L);
         client.dropTag("exported");
-    }
-
-    @Test
-    void exportsThePlannedVersionAfterASave() {
-        OrthantClient client = cluster.getClient();
-        client.saveTag("planned", "ANY(age:*)");
-        Export export = client.export("planned", QueryOptions.DEFAULT);
-
-        client.saveTag("planned", "a BUT NOT a");
-
-        List<Long> userIds = new ArrayList<>();
-        export.forEach(userIds::add);
-        assertThat(userIds).containsExactly(1L, 2L, 70000L);
-        assertThat(export.toBitmap().isEmpty())
-                .as("the second read has a new plan")
-                .isTrue();
-        client.dropTag("planned");
     }
 
     @Test

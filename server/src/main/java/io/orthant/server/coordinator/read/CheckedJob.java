@@ -107,22 +107,14 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         return new CheckedJob(job.withListedPrefix(prefix), operands, isCheap);
     }
 
-    /** Runs the count of an export plan. The nodes keep its version for the parts. */
+    /** Runs the count of an export plan. */
     CompletableFuture<Answer> runPlan(ReadContext context) {
         // The ranges learn of a drop's completion up to a minute late. A version below the drop would expire with its
         // record.
         CheckedJob planning = context.options().interval().equals(IdInterval.ALL)
                 ? new CheckedJob(job.withResolvedPrefix(), operands, isCheap)
                 : this;
-        Query.Mode mode = isCheap ? Query.Mode.SHARED_BULK : Query.Mode.BULK;
-        VersionKeeper keeper = VersionKeeper.tryCreate(context, job);
-        if (keeper == null) {
-            return planning.run(context, mode, false);
-        }
-        keeper.startKeeping();
-        return planning.run(context, mode, false)
-                .whenComplete((answer, _) ->
-                        keeper.stopKeeping(answer == null ? null : answer.read().version()));
+        return planning.run(context, isCheap ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
     }
 
     CompletableFuture<Answer> run(ReadContext context) {
@@ -137,30 +129,25 @@ record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
 
     private CompletableFuture<Answer> runAttempt(ConsistentRead reader, ReadVersion minimum, int attemptCount) {
         ReadVersion required = reader.context().options().version();
-        CompletableFuture<ConsistentRead.Result> result;
-        if (required == null || attemptCount > 1) {
-            result = reader.readAtLeast(minimum);
-        } else {
-            result = job.kind() == Job.Kind.COUNT ? reader.readPlanned(required) : reader.readAtLeast(required);
-        }
-        return result.thenCompose(read -> {
-            if (required != null) {
-                // Clients repeat a request after tag_incomplete, which is futile for a part of an outdated
-                // export plan.
-                read.requireVersion(
-                        reader.context(),
-                        required,
-                        job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
-            }
-            if (read.jobResult().missingOperands().length == 0) {
-                return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of()));
-            }
-            return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
-                if (failure != null) {
-                    read.releasePin(reader.context());
-                }
-            });
-        });
+        return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum)
+                .thenCompose(read -> {
+                    if (required != null) {
+                        // Clients repeat a request after tag_incomplete, which is futile for a part of an outdated
+                        // export plan.
+                        read.requireVersion(
+                                reader.context(),
+                                required,
+                                job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
+                    }
+                    if (read.jobResult().missingOperands().length == 0) {
+                        return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of()));
+                    }
+                    return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            read.releasePin(reader.context());
+                        }
+                    });
+                });
     }
 
     private CompletableFuture<Answer> verifyMissing(

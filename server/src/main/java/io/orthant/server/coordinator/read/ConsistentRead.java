@@ -49,12 +49,6 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
         return runAttempt(minimum, null, null, 1);
     }
 
-    /** Like {@link #readAtLeast}, but a range that has passed {@code planned} reads the version that it keeps for that export plan. */
-    CompletableFuture<Result> readPlanned(ReadVersion planned) {
-        VersionKeeper keeper = VersionKeeper.tryCreate(context, job);
-        return runAttempt(planned, keeper == null ? null : keeper.renewLimit(planned), null, 1);
-    }
-
     static OrthantException createTagIncomplete(String tagDescription) {
         return new OrthantException(
                 ErrorCode.TAG_INCOMPLETE,
@@ -99,6 +93,6 @@ record ConsistentRead(ReadContext context, Job job, IdInterval interval, Query.M
             return runAttempt(minimum, null, null, attemptCount);
         }
         keeper.startKeeping();
-        return runAttempt(minimum, null, keeper, attemptCount).whenComplete((_, _) -> keeper.stopKeeping(null));
+        return runAttempt(minimum, null, keeper, attemptCount).whenComplete((_, _) -> keeper.stopKeeping());
     }
 }

@@ -75,6 +75,7 @@ public final class QueryCoordinator {
     private final ReadContext.Services services;
     private final EventLoop loop;
     private final PinTable pins;
+    private final ReplacedVersions replacedVersions;
     private final FrameService frameService;
     private final SelectService selectService;
     private final TagCountService tagCountService;
@@ -97,10 +98,10 @@ public final class QueryCoordinator {
                 view,
                 rpc,
                 new Dispatcher(environment, view, rpc, fanOut),
-                new ReplacedVersions(environment, replicas),
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(environment);
-        frameService = new FrameService(environment, replicas, pins, services.replacedVersions());
+        replacedVersions = new ReplacedVersions(environment, replicas);
+        frameService = new FrameService(environment, replicas, pins, replacedVersions);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         clientQueues = new ClientQueues(loop);
@@ -114,7 +115,7 @@ public final class QueryCoordinator {
     public void start() {
         services.rpc().start(services.environment().random());
         pins.start(services.transport());
-        services.replacedVersions().start(services.transport());
+        replacedVersions.start(services.transport());
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
                 case Request.Frame frame -> frameService.handleFrame(frame, call);

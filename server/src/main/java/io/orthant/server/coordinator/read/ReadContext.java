@@ -13,7 +13,6 @@ import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
-import io.orthant.server.coordinator.read.service.ReplacedVersions;
 import io.orthant.server.placement.ClusterView;
 import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
@@ -39,7 +38,6 @@ record ReadContext(Services services, ReadOptions options, long deadlineNanos, B
             ClusterView view,
             RpcClient rpc,
             Dispatcher dispatcher,
-            ReplacedVersions replacedVersions,
             Counter tagRetryCounter) {
         /**
          * Returns the account in which all exports of a client wait for their next step, while no timeout runs. Steps that have

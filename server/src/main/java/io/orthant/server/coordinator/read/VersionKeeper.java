@@ -5,27 +5,25 @@ import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.ReadTags;
 import io.orthant.server.coordinator.read.protocol.VersionLimit;
 import io.orthant.server.coordinator.read.service.JobTags;
-import io.orthant.server.coordinator.read.service.ReplacedVersions;
 import io.orthant.server.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the {@link ReplacedVersions} of all nodes to keep the versions of one read's tags. A lost message costs only a retry. Only
+ * Asks all nodes to keep the versions of one read's tags. A lost message costs only a retry. Only
  * the event loop may call it.
  */
 final class VersionKeeper {
     /** The event loop parses the job, and every node holds its tag names. */
     private static final int MAX_TEXT_LENGTH = 8 << 10;
 
-    private static final long NO_READER = 0;
-
     private final ReadContext context;
     private final ReadTags tags;
-    private long readerId = NO_READER;
+    private final long readerId;
 
     private VersionKeeper(ReadContext context, ReadTags tags) {
         this.context = context;
         this.tags = tags;
+        readerId = context.createPinId();
     }
 
     /** Returns null if the job is too long, or reads all tags, whose copy would double the memory of a range. */
@@ -39,25 +37,15 @@ final class VersionKeeper {
 
     /** Keeps every version from now on, until {@link #stopKeeping} or the read's deadline. */
     void startKeeping() {
-        readerId = context.createPinId();
         notifyNodes(new Message.KeepVersions(readerId, tags, context.deadlineNanos() - context.getNanoTime()));
     }
 
-    /** @param keptVersion unless null, stays readable while {@link #renewLimit} is called */
-    void stopKeeping(@Nullable ReadVersion keptVersion) {
-        notifyNodes(new Message.ReleaseVersions(readerId, keptVersion == null ? null : createLimit(keptVersion)));
-    }
-
-    VersionLimit renewLimit(ReadVersion version) {
-        VersionLimit limit = createLimit(version);
-        if (context.services().replacedVersions().tryStartRenewal(limit)) {
-            notifyNodes(new Message.ReleaseVersions(NO_READER, limit));
-        }
-        return limit;
+    void stopKeeping() {
+        notifyNodes(new Message.ReleaseVersions(readerId));
     }
 
     VersionLimit createLimit(ReadVersion version) {
-        return new VersionLimit(tags, version.completedId(), version.committedIds());
+        return new VersionLimit(readerId, version.completedId(), version.committedIds());
     }
 
     private void notifyNodes(Record message) {

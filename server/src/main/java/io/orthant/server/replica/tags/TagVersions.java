@@ -34,6 +34,8 @@ public record TagVersions(
     /** An export fails if a record that is newer than its plan is deleted, so the records cover many operations. */
     public static final int MAX_RECORD_COUNT = 4096;
 
+    private static final int RECORD_HEAP_BYTES = 128;
+
     /** Returns whether there is no record of a switched operation. */
     public boolean isEmpty() {
         return countRecords() == 0;
@@ -166,6 +168,11 @@ public record TagVersions(
                 + staged.stream()
                         .mapToLong(change -> TagOperation.estimateEncodedBytes(change.targets()))
                         .sum();
+    }
+
+    /** Returns an upper bound: a record has a map entry, a boxed ID and a name of up to two bytes per character. */
+    public long estimateHeapBytes() {
+        return (long) RECORD_HEAP_BYTES * countRecords() + 2 * estimateEncodedBytes();
     }
 
     private static NavigableMap<String, Long> internKeys(NavigableMap<String, Long> ids) {

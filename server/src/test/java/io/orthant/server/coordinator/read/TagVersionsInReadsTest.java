@@ -17,8 +17,8 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.ReadTags;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.read.service.PinTable;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.placement.RangeInfo;
 import io.orthant.server.replica.Operation;
@@ -29,6 +29,7 @@ import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each of four ranges, "old" and "target" have one user, and "new" has two others. */
 class TagVersionsInReadsTest {
@@ -53,6 +56,7 @@ class TagVersionsInReadsTest {
     private static final long[] OLD_IDS = listIds(0, 1);
     private static final long[] NEW_IDS = listIds(1, 3);
     private static final WriteOptions WRITE = WriteOptions.withTimeout(Duration.ofSeconds(30));
+    private static final Duration READER_TIMEOUT = Duration.ofSeconds(60);
     private static final ReadOptions LAST_RANGE =
             new ReadOptions(new IdInterval(3 * RANGE_SIZE, Long.MAX_VALUE), false, 5_000);
 
@@ -213,6 +217,9 @@ class TagVersionsInReadsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "ranges keep no replaced copy of a tag for a plan",
+            withExceptions = CompletionException.class)
     void anExportByPartsOutlastsASave() throws IOException {
         startCluster(false);
         ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
@@ -220,43 +227,82 @@ class TagVersionsInReadsTest {
         assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE);
     }
 
-    @Test
-    void aPartHasTheUpdatesUpToTheFirstSaveAfterItsPlan() throws IOException {
+    /** A running read makes the ranges keep the plan's version, which has the user. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartAfterASaveNeverHasADeletedUser(boolean suppresses) {
         startCluster(false);
-        saveTag("target", "new");
+        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+        addReader(1, List.of("target"), List.of());
         saveTag("target", "old");
-        assertThat(getKeptBytes()).as("without a reader").isZero();
-        ExportPlan firstPlan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
-        cluster.addUsers("target", 3 * RANGE_SIZE + 7);
-        saveTag("target", "new");
-        cluster.addUsers("target", 3 * RANGE_SIZE + 8);
-        ExportPlan secondPlan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
-        simulation.awaitResult(cluster.nodes.getFirst().tags().dropTags(TagSet.ofName("target"), WRITE));
-        double keptBytes = getKeptBytes();
-        simulation.awaitResult(repeatSaves(cluster.nodes.getFirst(), 10));
+        IdSet userIds = IdSet.of(3 * RANGE_SIZE);
+        simulation.awaitResult(
+                suppresses
+                        ? entry.writes().suppressUsers(userIds, WRITE)
+                        : entry.writes().deleteUsers(userIds, WRITE));
 
-        assertThat(exportLastPart(firstPlan)).containsExactly(3 * RANGE_SIZE, 3 * RANGE_SIZE + 7);
-        assertThat(exportLastPart(secondPlan))
-                .containsExactly(3 * RANGE_SIZE + 1, 3 * RANGE_SIZE + 2, 3 * RANGE_SIZE + 8);
-        assertThat(getKeptBytes())
-                .as("one version per plan and range")
-                .isPositive()
-                .isLessThanOrEqualTo(2 * keptBytes);
-        assertThat(countUsers("target")).isEqualTo(4);
+        assertThat(getKeptBytes()).isPositive();
+        assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContainingAll("conflict", "target");
     }
 
-    /** The version before the first save lacks the update. Both saves are complete, but the ranges still list only the second. */
     @Test
-    void aVersionThatIsKeptForAnOldPlanDoesNotServeANewOne() throws IOException {
+    void aPlanKeepsNoVersion() {
         startCluster(false);
-        simulation.awaitResult(queries.planExport("target", LAST_RANGE));
+        simulation.awaitResult(queries.planExport("target", EVERYWHERE));
+
         saveTag("target", "new");
+
+        assertThat(getKeptBytes()).isZero();
+    }
+
+    @Test
+    void readersOfDifferentTagsShareOneVersionPerSwitch() {
+        startCluster(false);
+        addReader(1, List.of("target"), List.of());
         saveTag("target", "old");
-        cluster.addUsers("target", 3 * RANGE_SIZE + 7);
+        double singleReaderBytes = getKeptBytes();
+        for (int readerId = 2; readerId <= 50; readerId++) {
+            addReader(readerId, List.of("target", "absent" + readerId), List.of());
+        }
 
-        ExportPlan plan = simulation.awaitResult(queries.planExport("target", LAST_RANGE));
+        saveTag("target", "old");
 
-        assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE, 3 * RANGE_SIZE + 7);
+        assertThat(getKeptBytes()).isBetween(2 * singleReaderBytes, 5 * singleReaderBytes);
+        simulation.runFor(READER_TIMEOUT.plusSeconds(2));
+        assertThat(getKeptBytes()).as("after the readers' timeout").isZero();
+    }
+
+    /** An entry of a TreeMap takes up to 56 bytes, and each version has its own map. */
+    @Test
+    void aKeptVersionIsChargedTheHeapOfItsRecords() {
+        startCluster(false);
+        List<String> names =
+                IntStream.range(0, 4_000).mapToObj(index -> "t" + index).toList();
+        simulation.awaitResult(cluster.nodes.getFirst().tags().dropTags(new TagSet(names, List.of()), WRITE));
+        addReader(1, List.of("target"), List.of());
+
+        saveTag("target", "new");
+
+        assertThat(getKeptBytes(cluster.getNode(cluster.listRanges().getLast().leaderNodeId())))
+                .isGreaterThan(56.0 * names.size());
+    }
+
+    @Test
+    void readersAreRefusedWhileTheirNamesFillTheLimit() {
+        startCluster(false);
+        List<String> names =
+                IntStream.range(0, 2_000).mapToObj(index -> "t" + index).toList();
+        for (int readerId = 1; readerId <= 20; readerId++) {
+            addReader(readerId, names, List.of());
+        }
+        addReader(21, names, List.of("target"));
+        saveTag("target", "new");
+        assertThat(getKeptBytes()).isZero();
+
+        simulation.runFor(READER_TIMEOUT.plusSeconds(2));
+        addReader(22, names, List.of("target"));
+        saveTag("target", "new");
+        assertThat(getKeptBytes()).isPositive();
     }
 
     /** Two tags are saved independently, and "added" gains a user in every range before each count. */
@@ -292,36 +338,20 @@ class TagVersionsInReadsTest {
     }
 
     @Test
-    void partsRenewAKeptVersionForTenMinutes() throws IOException {
-        startCluster(false);
-        ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));
-        saveTag("target", "new");
-        for (int index = 0; index < 5; index++) {
-            simulation.runFor(Duration.ofSeconds(110));
-            assertThat(exportLastPart(plan)).containsExactly(3 * RANGE_SIZE);
-        }
-
-        simulation.runFor(Duration.ofSeconds(55));
-
-        assertThat(getKeptBytes()).isZero();
-        assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContaining("conflict");
-    }
-
-    @Test
-    void keptVersionsStayWithinAnEighthOfTheHeap() {
+    void keptVersionsStayWithinASixteenthOfTheHeap() {
         startCluster(false);
         ReadCluster.TestNode holder =
                 cluster.getNode(cluster.listRanges().getLast().leaderNodeId());
-        long maxBytes = holder.process().getEnvironment().heapBytes() / 8;
+        long maxBytes = holder.process().getEnvironment().heapBytes() / 16;
         // Each tag is a bitset of 128 KiB.
         long[] userIds = LongStream.range(0, RANGE_SIZE / 2)
                 .map(index -> 3 * RANGE_SIZE + 2 * index)
                 .toArray();
-        IntStream.range(0, 16).forEach(index -> cluster.addUsers("wide:" + index, userIds));
+        IntStream.range(0, 8).forEach(index -> cluster.addUsers("wide:" + index, userIds));
+        addReader(1, List.of("target"), List.of("wide:"));
         List<Double> keptBytes = new ArrayList<>();
 
-        for (int index = 0; index < maxBytes >> 20; index++) {
-            simulation.awaitResult(queries.planExport("ANY(wide:*) OR target", EVERYWHERE));
+        for (int index = 0; index < maxBytes >> 19; index++) {
             saveTag("target", "new");
             keptBytes.add(getKeptBytes(holder));
         }
@@ -379,11 +409,6 @@ class TagVersionsInReadsTest {
         assertThat(exportLastPart(plan)).hasSize(2);
 
         saveTag("target", "old");
-        assertThat(exportLastPart(plan))
-                .as("while the range keeps the plan's version")
-                .hasSize(2);
-        simulation.runFor(Duration.ofNanos(PinTable.EXPIRY_NANOS).plusSeconds(2));
-        assertThat(getKeptBytes()).isZero();
         assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContainingAll("conflict", "target");
         advanceWatermark(true);
         assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContaining("conflict");
@@ -439,6 +464,18 @@ class TagVersionsInReadsTest {
                         .findReplicaContaining(RANGE_SIZE)
                         .proposeWrite(write, (result, _) -> outcome.complete(result)));
         assertThat(simulation.awaitResult(outcome)).isEqualTo(Outcome.DONE);
+    }
+
+    /** Registers a read with all nodes, as a coordinator does after failed attempts. */
+    private void addReader(long readerId, List<String> names, List<String> prefixes) {
+        Message.KeepVersions message = new Message.KeepVersions(
+                readerId, new ReadTags(new TagSet(names, prefixes), false), READER_TIMEOUT.toNanos());
+        entry.process()
+                .getEnvironment()
+                .loop()
+                .execute(() -> cluster.nodes.forEach(node ->
+                        entry.process().getTransport().send(node.getNodeId(), Transport.Lane.INTERACTIVE, message)));
+        simulation.runFor(Duration.ofMillis(20));
     }
 
     private long applyStep(TagStep step) {

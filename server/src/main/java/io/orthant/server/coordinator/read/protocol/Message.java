@@ -32,6 +32,6 @@ public sealed interface Message {
     /** Asks a node to keep each version of {@code tags} that a save, replace or drop ends within {@code timeoutNanos}. */
     record KeepVersions(long readerId, ReadTags tags, long timeoutNanos) implements Message {}
 
-    /** Ends a {@link KeepVersions}. The versions for {@code keptLimit}, unless null, stay as long as a pin, or start that period again. */
-    record ReleaseVersions(long readerId, @Nullable VersionLimit keptLimit) implements Message {}
+    /** Ends a {@link KeepVersions}. */
+    record ReleaseVersions(long readerId) implements Message {}
 }

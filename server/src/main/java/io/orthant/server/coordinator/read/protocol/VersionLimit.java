@@ -4,14 +4,15 @@ import io.orthant.server.replica.tags.TagVersions;
 import java.util.List;
 
 /**
- * The saves, replaces and drops that an earlier read of {@code tags} found in any of its ranges. A range that has switched to a
+ * The saves, replaces and drops that an earlier attempt of a read found in any of its ranges. A range that has switched to a
  * further one since then may answer from the version before that switch. That version is later in the log than the one which the
- * earlier read took, so it is as fresh.
+ * earlier attempt took, so it is as fresh.
  *
+ * @param readerId the read's {@link Message.KeepVersions}
  * @param completedId includes every operation up to this ID
  * @param committedIds the later included operations
  */
-public record VersionLimit(ReadTags tags, long completedId, List<Long> committedIds) {
+public record VersionLimit(long readerId, long completedId, List<Long> committedIds) {
     /** Returns whether the switch of {@code operationId} exceeds this limit, and {@code before} has all that the limit includes. */
     public boolean isExceededBy(long operationId, TagVersions before) {
         return operationId > completedId

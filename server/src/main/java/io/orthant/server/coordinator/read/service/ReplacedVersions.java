@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.ReadTags;
@@ -12,13 +13,12 @@ import io.orthant.server.replica.ReconciliationKeys;
 import io.orthant.server.replica.ViewLease;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperationRegistry;
-import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,26 +26,33 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the version of a range that a save, replace or drop ends, while a read has asked for its tags. Any thread may call it.
+ * Keeps the version of a range that a save, replace or drop ends, while a running read has asked for its tags. Any thread may call it.
  *
- * <p>A version may vanish at any time; its reader then sees the newer one, and repeats or fails. That is what bounds them (I8): by
- * bytes, by age, and by the budget of native memory. See journal/bug-reads-fail-beside-saves.md.
+ * <p>A version serves only the reads that were running at its switch, since it lacks later updates and deletions. It may vanish at
+ * any time; its reader then sees the newer one, and repeats or fails. That is what bounds them (I8): by bytes, by count, by the
+ * readers' timeouts, and by the budget of native memory. See journal/bug-reads-fail-beside-saves.md.
  */
 public final class ReplacedVersions {
-    /** A version holds deleted users and replaced files, which must leave within an hour. */
-    private static final long MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
-
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long RENEWAL_PERIOD_NANOS = PinTable.EXPIRY_NANOS / 8;
-    private static final int HEAP_DIVISOR = 8;
+    private static final int HEAP_DIVISOR = 16;
 
-    /** The readers and limits, whose tags take a few KB each. */
-    private static final int MAX_REQUEST_COUNT = 1_024;
+    /** Bounds the scan of a lookup, which holds the monitor. */
+    private static final int MAX_VERSION_COUNT = 4_096;
 
-    private record Reader(ReadTags tags, long expiryNanos) {}
+    /** Bounds the heap of the readers' tag names, and the work of a switch, which visits all of them. */
+    private static final long MAX_READER_BYTES = 2 << 20;
+
+    private static final int READER_HEAP_BYTES = 512;
+    private static final int NAME_HEAP_BYTES = 64;
+    private static final int VERSION_HEAP_BYTES = 2 << 10;
+    private static final int READER_ID_HEAP_BYTES = 48;
+
+    private record Reader(long readerId, ReadTags tags, long byteCount, long startNanos, long expiryNanos) {}
 
     /** A restore or a loss of entries starts another history. */
     private record History(long restoreVersion, long reconciledOperationId) {
@@ -55,10 +62,10 @@ public final class ReplacedVersions {
         }
     }
 
-    /** {@code view} has only {@code tags}, as they were before the switch of {@code operationId}, and no metadata. */
+    /** {@code view} has only the tags of {@code readerIds}, as they were before the switch of {@code operationId}, and no metadata. */
     private record Version(
             LocalReplica replica,
-            ReadTags tags,
+            Set<Long> readerIds,
             long operationId,
             ReadView view,
             History history,
@@ -74,7 +81,7 @@ public final class ReplacedVersions {
         }
 
         boolean matchesLimit(VersionLimit limit) {
-            return limit.isExceededBy(operationId, view.tagVersions()) && tags.equals(limit.tags());
+            return readerIds.contains(limit.readerId()) && limit.isExceededBy(operationId, view.tagVersions());
         }
     }
 
@@ -82,15 +89,13 @@ public final class ReplacedVersions {
     private final LocalReplicas replicas;
     private final long maxBytes;
 
-    /** The reads that do not know their limit yet, and so need every version. */
+    /** The oldest first. */
     private final Map<Long, Reader> readersById = new LinkedHashMap<>();
 
-    /** Each limit needs one version per range. */
-    private final Map<VersionLimit, Long> renewalNanosByLimit = new LinkedHashMap<>();
-
     /** The oldest first. */
-    private final List<Version> versions = new ArrayList<>();
+    private final Deque<Version> versions = new ArrayDeque<>();
 
+    private long readerBytes;
     private long totalBytes;
 
     public ReplacedVersions(Environment environment, LocalReplicas replicas) {
@@ -103,18 +108,10 @@ public final class ReplacedVersions {
     public void start(Transport transport) {
         environment.metrics().gauge("orthant.read.replaced.bytes", this, ReplacedVersions::getTotalBytes);
         transport.register(Message.KeepVersions.class, (_, message) -> addReader(message));
-        transport.register(Message.ReleaseVersions.class, (_, message) -> removeReader(message));
+        transport.register(Message.ReleaseVersions.class, (_, message) -> removeReader(message.readerId()));
         replicas.getReplicas().forEach(this::observeReplica);
         replicas.addChangeListener(this::observeReplica);
         environment.loop().repeat(CHECK_PERIOD_NANOS, this::releaseUnneededVersions);
-    }
-
-    /** Returns true at most once per renewal period of {@code limit}, whichever node has renewed it. */
-    public synchronized boolean tryStartRenewal(VersionLimit limit) {
-        Long renewalNanos = renewalNanosByLimit.get(limit);
-        return renewalNanos != null
-                && getNanoTime() - renewalNanos >= RENEWAL_PERIOD_NANOS
-                && renewalNanosByLimit.replace(limit, renewalNanos, getNanoTime());
     }
 
     /** Returns a source of the version within {@code limit} if one is kept, and otherwise of the version of {@code source}. */
@@ -155,115 +152,109 @@ public final class ReplacedVersions {
     }
 
     private void observeReplica(LocalReplica replica) {
-        replica.setSwitchListener((before, change) -> {
-            for (ReadTags tags : listNeededTags(replica, before.tagVersions(), change)) {
-                RangeVersion data = before.data().retainTags(tags.tags());
-                addVersion(new Version(
-                        replica,
-                        tags,
-                        change.operationId(),
-                        new ReadView(
-                                before.descriptor(),
-                                before.appliedIndex(),
-                                0,
-                                data,
-                                Map.of(),
-                                before.tagVersions(),
-                                TagOperationRegistry.EMPTY,
-                                0),
-                        History.of(before),
-                        data.estimateTagBytes() + before.tagVersions().estimateEncodedBytes(),
-                        getNanoTime()));
-            }
-        });
+        replica.setSwitchListener((before, change) -> keepVersion(replica, before, change));
     }
 
-    private synchronized List<ReadTags> listNeededTags(LocalReplica replica, TagVersions before, TagChange change) {
-        List<ReadTags> needed = new ArrayList<>();
-        readersById.values().forEach(reader -> needed.add(reader.tags));
-        for (VersionLimit limit : renewalNanosByLimit.keySet()) {
-            if (limit.tags().isChangedBy(change)
-                    && limit.isExceededBy(change.operationId(), before)
-                    && findVersion(replica, limit) == null) {
-                needed.add(limit.tags());
-            }
-        }
-        return needed.stream()
-                .distinct()
-                .filter(tags -> tags.isChangedBy(change))
+    /** Makes one fork for all readers, outside the monitor. */
+    private void keepVersion(LocalReplica replica, ReadView before, TagChange change) {
+        List<Reader> readers = listReaders().stream()
+                .filter(reader -> reader.tags.isChangedBy(change))
                 .toList();
+        if (readers.isEmpty()) {
+            return;
+        }
+        List<TagSet> tagSets =
+                readers.stream().map(reader -> reader.tags.tags()).toList();
+        TagSet tags = new TagSet(
+                tagSets.stream()
+                        .flatMap(tagSet -> tagSet.names().stream())
+                        .distinct()
+                        .toList(),
+                tagSets.stream()
+                        .flatMap(tagSet -> tagSet.prefixes().stream())
+                        .distinct()
+                        .toList());
+        RangeVersion data = before.data().retainTags(tags);
+        addVersion(new Version(
+                replica,
+                readers.stream().map(Reader::readerId).collect(Collectors.toUnmodifiableSet()),
+                change.operationId(),
+                new ReadView(
+                        before.descriptor(),
+                        before.appliedIndex(),
+                        0,
+                        data,
+                        Map.of(),
+                        before.tagVersions(),
+                        TagOperationRegistry.EMPTY,
+                        0),
+                History.of(before),
+                VERSION_HEAP_BYTES
+                        + (long) READER_ID_HEAP_BYTES * readers.size()
+                        + data.estimateTagBytes()
+                        + before.tagVersions().estimateHeapBytes(),
+                getNanoTime()));
     }
 
-    /** A reader most likely needs a recent version, so the oldest that no limit needs make room. */
+    private synchronized List<Reader> listReaders() {
+        return List.copyOf(readersById.values());
+    }
+
+    /** A reader most likely needs a recent version, so the oldest make room. */
     private synchronized void addVersion(Version added) {
-        if (totalBytes + added.byteCount > maxBytes && added.byteCount <= maxBytes && !readersById.isEmpty()) {
-            Set<Version> limited = listLimitedVersions();
-            releaseVersions(version -> totalBytes + added.byteCount > maxBytes && !limited.contains(version));
-        }
-        if (totalBytes + added.byteCount > maxBytes) {
+        if (added.byteCount > maxBytes) {
             added.view.data().release();
-        } else {
-            versions.add(added);
-            totalBytes += added.byteCount;
+            return;
         }
+        versions.add(added);
+        totalBytes += added.byteCount;
+        if (isOverLimit()) {
+            releaseVersions(_ -> isOverLimit());
+        }
+    }
+
+    private boolean isOverLimit() {
+        return totalBytes > maxBytes || versions.size() > MAX_VERSION_COUNT;
     }
 
     private synchronized void addReader(Message.KeepVersions message) {
-        if (hasRoomForRequest()) {
+        TagSet tags = message.tags().tags();
+        long byteCount = READER_HEAP_BYTES
+                + Stream.concat(tags.names().stream(), tags.prefixes().stream())
+                        .mapToLong(name -> NAME_HEAP_BYTES + (long) Character.BYTES * name.length())
+                        .sum();
+        if (readerBytes + byteCount <= MAX_READER_BYTES && !readersById.containsKey(message.readerId())) {
+            long now = getNanoTime();
+            long expiryNanos = now + Math.min(message.timeoutNanos(), PinTable.EXPIRY_NANOS);
             readersById.put(
-                    message.readerId(),
-                    new Reader(
-                            message.tags(), getNanoTime() + Math.min(message.timeoutNanos(), PinTable.EXPIRY_NANOS)));
+                    message.readerId(), new Reader(message.readerId(), message.tags(), byteCount, now, expiryNanos));
+            readerBytes += byteCount;
         }
     }
 
-    private synchronized void removeReader(Message.ReleaseVersions message) {
-        readersById.remove(message.readerId());
-        VersionLimit limit = message.keptLimit();
-        if (limit != null && (hasRoomForRequest() || renewalNanosByLimit.containsKey(limit))) {
-            renewalNanosByLimit.put(limit, getNanoTime());
+    private synchronized void removeReader(long readerId) {
+        Reader reader = readersById.remove(readerId);
+        if (reader != null) {
+            readerBytes -= reader.byteCount;
         }
-    }
-
-    private boolean hasRoomForRequest() {
-        return readersById.size() + renewalNanosByLimit.size() < MAX_REQUEST_COUNT;
     }
 
     private synchronized void releaseUnneededVersions() {
         long now = getNanoTime();
-        readersById.values().removeIf(reader -> now - reader.expiryNanos >= 0);
-        renewalNanosByLimit.values().removeIf(renewalNanos -> now - renewalNanos >= PinTable.EXPIRY_NANOS);
+        listReaders().stream()
+                .filter(reader -> now - reader.expiryNanos >= 0)
+                .forEach(reader -> removeReader(reader.readerId));
         if (versions.isEmpty()) {
             return;
         }
-        boolean isExhausted = environment.nativeHeap().isExhausted();
-        Set<Version> limited = listLimitedVersions();
-        Set<ReadTags> readTags =
-                Set.copyOf(readersById.values().stream().map(Reader::tags).toList());
-        releaseVersions(version -> isExhausted
-                || !version.replica.equals(
-                        replicas.findReplica(version.view.descriptor().getRangeId()))
-                || now - version.keptNanos >= MAX_AGE_NANOS
-                || !(limited.contains(version) || readTags.contains(version.tags)));
-    }
-
-    /** Returns the versions that {@link #findVersion} selects for any limit. */
-    private Set<Version> listLimitedVersions() {
-        Map<ReadTags, List<Version>> versionsByTags = new LinkedHashMap<>();
-        versions.forEach(version -> versionsByTags
-                .computeIfAbsent(version.tags, _ -> new ArrayList<>())
-                .add(version));
-        Set<Version> limited = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (VersionLimit limit : renewalNanosByLimit.keySet()) {
-            Map<LocalReplica, Version> firstByReplica = new LinkedHashMap<>();
-            for (Version version : versionsByTags.getOrDefault(limit.tags(), List.of())) {
-                if (limit.isExceededBy(version.operationId, version.view.tagVersions())) {
-                    firstByReplica.putIfAbsent(version.replica, version);
-                }
-            }
-            limited.addAll(firstByReplica.values());
+        if (readersById.isEmpty() || environment.nativeHeap().isExhausted()) {
+            releaseVersions(_ -> true);
+            return;
         }
-        return limited;
+        long oldestStartNanos = readersById.values().iterator().next().startNanos;
+        releaseVersions(version -> version.keptNanos - oldestStartNanos < 0
+                || !version.replica.equals(
+                        replicas.findReplica(version.view.descriptor().getRangeId())));
     }
 
     private void releaseVersions(Predicate<Version> filter) {
