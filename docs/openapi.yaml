@@ -176,7 +176,7 @@ paths:
                 format: { enum: [text, roaring64], default: text }
                 version:
                   type: string
-                  description: From the plan of the same expression. If one of its tags was saved, replaced or dropped since, the export has the version before that change, or fails with 409 if the nodes no longer keep it.
+                  description: From the plan of the same expression. If one of its tags was saved, replaced or dropped since, the export fails with 409.
                 end_marker:
                   type: boolean
                   default: false
