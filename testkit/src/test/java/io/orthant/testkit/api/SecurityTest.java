@@ -266,6 +266,12 @@ class SecurityTest {
             });
             // The other nodes may have created this token, and a 401 would keep a client from asking them.
             admin.withToken("orthant_newer").get("/v1/identity").expectProblem(503, "range_unavailable", "unknown");
+            // Clients repeat a command at another node only after this outcome.
+            assertThat(admin.withToken("orthant_newer")
+                            .post("/v1/admin/tokens", "{'name': 'unused', 'roles': ['count']}")
+                            .getJson()
+                            .findValuesAsText("outcome"))
+                    .containsExactly("rejected");
             revoked.get("/v1/identity").expectProblem(401, "unauthenticated", "revoked");
         } finally {
             cluster.startNode("n2");

@@ -113,7 +113,8 @@ public final class AccessControl {
     }
 
     private static OrthantException createUnavailableError(Endpoint endpoint, String detail) {
-        FailedRange.Outcome outcome = endpoint.role() == Role.WRITE ? FailedRange.Outcome.REJECTED : null;
+        FailedRange.Outcome outcome =
+                endpoint.role() == Role.WRITE || endpoint.role() == Role.ADMIN ? FailedRange.Outcome.REJECTED : null;
         return new OrthantException(ErrorCode.RANGE_UNAVAILABLE, detail, List.of(new FailedRange(0, null, outcome)));
     }
 
