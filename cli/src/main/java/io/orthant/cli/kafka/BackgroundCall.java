@@ -18,11 +18,13 @@ final class BackgroundCall<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundCall.class);
     private static final long RETRY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long WARNING_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long SLOW_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final String description;
     private final BooleanSupplier hasLeaders;
     private final Supplier<T> query;
     private @Nullable CompletableFuture<T> attempt;
+    private long startNanos;
     private long retryNanos = System.nanoTime();
 
     /** The partitions of a new topic have no leader for a moment. */
@@ -41,7 +43,13 @@ final class BackgroundCall<T> {
         if (attempt == null && System.nanoTime() - retryNanos >= 0) {
             startAttempt();
         }
-        if (attempt == null || !attempt.isDone()) {
+        if (attempt == null) {
+            return null;
+        }
+        if (!attempt.isDone()) {
+            if (System.nanoTime() - startNanos >= SLOW_ATTEMPT_NANOS) {
+                logDelay("still waiting for Kafka's responses");
+            }
             return null;
         }
         if (!attempt.isCompletedExceptionally()) {
@@ -59,10 +67,17 @@ final class BackgroundCall<T> {
 
     private void startAttempt() {
         if (hasLeaders.getAsBoolean()) {
+            startNanos = System.nanoTime();
             attempt = CompletableFuture.supplyAsync(query, Thread::startVirtualThread);
-        } else if (System.nanoTime() - nextWarningNanos >= 0) {
+        } else {
+            logDelay("waiting for a partition that has no leader");
+        }
+    }
+
+    private void logDelay(String cause) {
+        if (System.nanoTime() - nextWarningNanos >= 0) {
             nextWarningNanos = System.nanoTime() + WARNING_PERIOD_NANOS;
-            LOGGER.warn("{}: waiting for a partition that has no leader", description);
+            LOGGER.warn("{}: {}", description, cause);
         }
     }
 

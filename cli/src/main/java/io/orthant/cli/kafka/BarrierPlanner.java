@@ -23,11 +23,13 @@ final class BarrierPlanner {
 
     private final Admin admin;
     private final MergingReader reader;
+    private final TimestampSearch search;
     private final IdScheme idScheme;
 
-    BarrierPlanner(Admin admin, MergingReader reader, IdScheme idScheme) {
+    BarrierPlanner(Admin admin, MergingReader reader, TimestampSearch search, IdScheme idScheme) {
         this.admin = admin;
         this.reader = reader;
+        this.search = search;
         this.idScheme = idScheme;
     }
 
@@ -37,15 +39,16 @@ final class BarrierPlanner {
         // An empty partition may have been added before now.
         long minTimestamp = System.currentTimeMillis();
         Map<TopicPartition, ListOffsetsResultInfo> firstRecords =
-                fetchOffsets(topic, partitionCount, OffsetSpec.forTimestamp(0));
+                search.findFirstRecords(Map.of(), fetchEndOffsets(topic, partitionCount), 0);
         for (int index = partitionCount - 1; index > 0; index--) {
             ListOffsetsResultInfo first = firstRecords.get(new TopicPartition(topic, index));
-            if (first != null && first.offset() >= 0) {
+            if (first != null) {
                 minTimestamp = Math.min(minTimestamp, first.timestamp());
             }
             timestamps.add(minTimestamp);
         }
-        Map<TopicPartition, Long> endOffsets = fetchRequiredOffsets(topic, partitionCount, timestamps.last());
+        Map<TopicPartition, Long> endOffsets =
+                fetchRequiredOffsets(topic, partitionCount, timestamps.last(), positions);
         Map<TopicPartition, Long> startOffsets = new HashMap<>();
         long offsetCount = 0;
         for (Map.Entry<TopicPartition, ListOffsetsResultInfo> first : firstRecords.entrySet()) {
@@ -65,23 +68,26 @@ final class BarrierPlanner {
         return timestamps;
     }
 
-    /** Returns, by partition, the offset that the group must reach before records from {@code timestamp} on apply. */
-    Map<TopicPartition, Long> fetchRequiredOffsets(String topic, int partitionCount, long timestamp) {
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        // The end offsets are read first, so that they include no record after the barrier that the second call misses.
-        fetchOffsets(topic, partitionCount, OffsetSpec.latest())
-                .forEach((partition, end) -> offsets.put(partition, end.offset()));
-        fetchOffsets(topic, partitionCount, OffsetSpec.forTimestamp(timestamp)).forEach((partition, first) -> {
-            if (first.offset() >= 0) {
-                offsets.put(partition, first.offset());
-            }
-        });
+    /**
+     * Returns, by partition, the offset that the group must reach before records from {@code timestamp} on apply.
+     *
+     * @param positions by partition, an offset that the group has reached
+     */
+    Map<TopicPartition, Long> fetchRequiredOffsets(
+            String topic, int partitionCount, long timestamp, Map<TopicPartition, Long> positions) {
+        // The end offsets are read first, so that they include no record after the barrier that the search misses.
+        Map<TopicPartition, Long> offsets = fetchEndOffsets(topic, partitionCount);
+        search.findFirstRecords(positions, offsets, timestamp)
+                .forEach((partition, first) -> offsets.put(partition, first.offset()));
         return offsets;
     }
 
-    private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(String topic, int partitionCount, OffsetSpec spec) {
+    private Map<TopicPartition, Long> fetchEndOffsets(String topic, int partitionCount) {
         Map<TopicPartition, OffsetSpec> specs = TopicBinding.listPartitions(topic, partitionCount).stream()
-                .collect(Collectors.toMap(partition -> partition, _ -> spec));
-        return TopicBinding.awaitResult(admin.listOffsets(specs).all(), "cannot list the offsets of topic " + topic);
+                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        TopicBinding.awaitResult(admin.listOffsets(specs).all(), "cannot list the offsets of topic " + topic)
+                .forEach((partition, end) -> offsets.put(partition, end.offset()));
+        return offsets;
     }
 }

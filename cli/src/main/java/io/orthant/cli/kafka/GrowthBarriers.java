@@ -12,9 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +28,7 @@ final class GrowthBarriers {
     private static final long COMMIT_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final BarrierPlanner planner;
-    private final Consumer<?, ?> consumer;
+    private final CommitReader commitReader;
     private final TopicBinding topics;
     private final Map<TopicPartition, PartitionWriter> writers;
 
@@ -45,11 +44,11 @@ final class GrowthBarriers {
     /** @param writers a live view of the assigned partitions */
     GrowthBarriers(
             BarrierPlanner planner,
-            Consumer<?, ?> consumer,
+            CommitReader commitReader,
             TopicBinding topics,
             Map<TopicPartition, PartitionWriter> writers) {
         this.planner = planner;
-        this.consumer = consumer;
+        this.commitReader = commitReader;
         this.topics = topics;
         this.writers = writers;
     }
@@ -121,7 +120,12 @@ final class GrowthBarriers {
         private final String topic;
         private final int partitionCount;
         private final List<TopicPartition> partitions;
-        private final BackgroundCall<NavigableSet<Long>> planning;
+
+        /** Null until the group's positions are known. */
+        private @Nullable BackgroundCall<NavigableSet<Long>> planning;
+
+        private @Nullable BackgroundCall<Map<TopicPartition, OffsetAndMetadata>> commitQuery;
+        private boolean hasCommits;
 
         /** Those that the group is not known to have reached; null until {@link #planning} has ended. */
         private @Nullable NavigableSet<Long> timestamps;
@@ -138,9 +142,6 @@ final class GrowthBarriers {
             partitionCount = topics.getPartitionCount(topic);
             partitions = TopicBinding.listPartitions(topic, partitionCount);
             lastCheckNanos = System.nanoTime() - COMMIT_CHECK_PERIOD_NANOS;
-            updatePositions();
-            Map<TopicPartition, Long> startPositions = Map.copyOf(positions);
-            planning = createCall(() -> planner.findBarrierTimestamps(topic, partitionCount, startPositions));
         }
 
         boolean hasPendingQuery() {
@@ -148,6 +149,14 @@ final class GrowthBarriers {
         }
 
         void advance() {
+            updatePositions();
+            if (planning == null) {
+                if (!canStartPlanning()) {
+                    return;
+                }
+                Map<TopicPartition, Long> startPositions = Map.copyOf(positions);
+                planning = createCall(() -> planner.findBarrierTimestamps(topic, partitionCount, startPositions));
+            }
             timestamps = planning.pollResult();
             if (timestamps == null) {
                 return;
@@ -158,7 +167,6 @@ final class GrowthBarriers {
                     requestOffsets(timestamp);
                 }
             });
-            updatePositions();
             for (long timestamp : List.copyOf(requiredOffsets.descendingKeySet())) {
                 if (isReached(timestamp)) {
                     timestamps.headSet(timestamp, true).clear();
@@ -174,9 +182,19 @@ final class GrowthBarriers {
             }
         }
 
+        /** A partition that had lag at the growth stops the process before another may continue. */
+        private boolean canStartPlanning() {
+            return (hasCommits || writers.keySet().containsAll(partitions))
+                    && partitions.stream()
+                            .map(writers::get)
+                            .allMatch(writer -> writer == null || writer.getPartitionCount() >= partitionCount);
+        }
+
         private void requestOffsets(long timestamp) {
-            requiredOffsets.computeIfAbsent(
-                    timestamp, _ -> createCall(() -> planner.fetchRequiredOffsets(topic, partitionCount, timestamp)));
+            requiredOffsets.computeIfAbsent(timestamp, _ -> {
+                Map<TopicPartition, Long> startPositions = Map.copyOf(positions);
+                return createCall(() -> planner.fetchRequiredOffsets(topic, partitionCount, timestamp, startPositions));
+            });
         }
 
         private boolean isReached(long timestamp) {
@@ -207,18 +225,26 @@ final class GrowthBarriers {
                     positions.put(partition, writer.getAcknowledgedPosition().offset());
                 }
             }
-            if (!foreignPartitions.isEmpty() && System.nanoTime() - lastCheckNanos >= COMMIT_CHECK_PERIOD_NANOS) {
-                try {
-                    consumer.committed(foreignPartitions).forEach((partition, commit) -> {
-                        if (commit != null
-                                && topics.isOfPresentTopic(topic, CommitMetadata.parseText(commit.metadata()))) {
-                            positions.put(partition, commit.offset());
-                        }
-                    });
-                } catch (TimeoutException e) {
-                    LOGGER.warn("Cannot read the group's offsets in topic {}: {}", topic, e.getMessage());
-                }
+            if (commitQuery == null
+                    && !foreignPartitions.isEmpty()
+                    && System.nanoTime() - lastCheckNanos >= COMMIT_CHECK_PERIOD_NANOS) {
                 lastCheckNanos = System.nanoTime();
+                commitQuery = new BackgroundCall<>(
+                        "topic " + topic + ": reading the group's offsets",
+                        () -> true,
+                        () -> commitReader.fetchCommits(foreignPartitions));
+            }
+            Map<TopicPartition, OffsetAndMetadata> commits = commitQuery == null ? null : commitQuery.pollResult();
+            if (commits != null) {
+                commitQuery = null;
+                hasCommits = true;
+                commits.forEach((partition, commit) -> {
+                    if (commit != null
+                            && foreignPartitions.contains(partition)
+                            && topics.isOfPresentTopic(topic, CommitMetadata.parseText(commit.metadata()))) {
+                        positions.put(partition, commit.offset());
+                    }
+                });
             }
         }
 

@@ -110,6 +110,10 @@ public final class KafkaIngest {
     private final Map<TopicPartition, Load> loads = new HashMap<>();
     private final Map<TopicPartition, PendingStart> pendingStarts = new HashMap<>();
     private final Map<TopicPartition, UnverifiedBatch> unverifiedBatches = new HashMap<>();
+
+    /** Each checks a partition for lag at a growth, and returns the partition count that it has covered. */
+    private final Map<TopicPartition, BackgroundCall<Integer>> growthChecks = new HashMap<>();
+
     private final ClusterBinding binding;
     private final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
     private final CountDownLatch finished = new CountDownLatch(1);
@@ -118,6 +122,7 @@ public final class KafkaIngest {
     private final Admin admin;
     private final TopicBinding topics;
     private final OffsetCommitter committer;
+    private final CommitReader commitReader;
     private final GrowthBarriers barriers;
     private final FingerprintReader fingerprints;
     private final LogVerifier verifier;
@@ -183,10 +188,13 @@ public final class KafkaIngest {
                 .filter(metric -> metric.metricName().name().equals("connection-close-total"))
                 .findAny()
                 .orElseThrow();
-        verifier = new LogVerifier(settings, admin, fingerprints);
-        resolver = new StartResolver(settings, admin, binding, topics, fingerprints, verifier);
         mergingReader = new MergingReader(properties);
-        barriers = new GrowthBarriers(new BarrierPlanner(admin, mergingReader, idScheme), consumer, topics, writers);
+        TimestampSearch search = new TimestampSearch(admin, mergingReader);
+        verifier = new LogVerifier(settings, admin, fingerprints, search);
+        resolver = new StartResolver(settings, admin, binding, topics, fingerprints, verifier, search);
+        commitReader = new CommitReader(admin, settings.groupId());
+        barriers = new GrowthBarriers(
+                new BarrierPlanner(admin, mergingReader, search, idScheme), commitReader, topics, writers);
         committer = new OffsetCommitter(consumer, binding, topics, writers);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
     }
@@ -415,6 +423,7 @@ public final class KafkaIngest {
                 && loads.isEmpty()
                 && pendingStarts.isEmpty()
                 && unverifiedBatches.isEmpty()
+                && growthChecks.isEmpty()
                 && !barriers.hasPendingQuery()
                 && writers.entrySet().stream()
                         .allMatch(entry -> !entry.getValue().isAwaitingReplay() && isAtLogEnd(entry.getKey()))
@@ -460,7 +469,7 @@ public final class KafkaIngest {
 
     /** Pauses the partitions, and starts to read their cursors. */
     private void startLoading(Collection<TopicPartition> partitions) {
-        Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(Set.copyOf(partitions));
+        Map<TopicPartition, OffsetAndMetadata> commits = commitReader.fetchCommits(Set.copyOf(partitions));
         topics.checkTopics();
         consumer.pause(partitions);
         for (TopicPartition partition : partitions) {
@@ -480,6 +489,7 @@ public final class KafkaIngest {
         loads.remove(partition);
         pendingStarts.remove(partition);
         unverifiedBatches.remove(partition);
+        growthChecks.remove(partition);
         barriers.unblockPartition(partition);
     }
 
@@ -539,13 +549,29 @@ public final class KafkaIngest {
     }
 
     private void checkPartition(TopicPartition partition, PartitionWriter writer) {
-        int partitionCount = topics.getPartitionCount(partition.topic());
-        if (hasUncheckedGrowth(partition, writer) && topics.hasLeader(partition)) {
-            resolver.requireNoLagAtGrowth(
-                    partition, writer.getAcknowledgedPosition().offset(), writer.getPartitionCount());
-            writer.setPartitionCount(partitionCount);
+        if (hasUncheckedGrowth(partition, writer)) {
+            Integer partitionCount = growthChecks
+                    .computeIfAbsent(partition, _ -> createGrowthCheck(partition, writer))
+                    .pollResult();
+            if (partitionCount != null) {
+                growthChecks.remove(partition);
+                writer.setPartitionCount(partitionCount);
+            }
         }
         writer.checkLogEnd(writer.isAwaitingReplay() && isAtLogEnd(partition));
+    }
+
+    private BackgroundCall<Integer> createGrowthCheck(TopicPartition partition, PartitionWriter writer) {
+        long offset = writer.getAcknowledgedPosition().offset();
+        int formerPartitionCount = writer.getPartitionCount();
+        int partitionCount = topics.getPartitionCount(partition.topic());
+        return new BackgroundCall<>(
+                partition + ": checking for lag after partitions were added, while the topic's other partitions wait",
+                () -> topics.hasLeader(partition),
+                () -> {
+                    resolver.requireNoLagAtGrowth(partition, offset, formerPartitionCount);
+                    return partitionCount;
+                });
     }
 
     private boolean hasUncheckedGrowth(TopicPartition partition, PartitionWriter writer) {

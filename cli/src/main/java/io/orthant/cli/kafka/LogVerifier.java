@@ -4,6 +4,7 @@ import io.orthant.cli.kafka.PartitionCursor.ReadSpan;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -15,8 +16,10 @@ final class LogVerifier {
     private final KafkaIngest.Settings settings;
     private final Admin admin;
     private final FingerprintReader fingerprints;
+    private final TimestampSearch search;
 
-    LogVerifier(KafkaIngest.Settings settings, Admin admin, FingerprintReader fingerprints) {
+    LogVerifier(KafkaIngest.Settings settings, Admin admin, FingerprintReader fingerprints, TimestampSearch search) {
+        this.search = search;
         this.settings = settings;
         this.admin = admin;
         this.fingerprints = fingerprints;
@@ -54,10 +57,11 @@ final class LogVerifier {
 
     /** Compaction has deleted the last record, so only a timestamp above all that the group has read reveals another log. */
     private void requireNoLaterRecord(TopicPartition partition, long startOffset, long endOffset, ReadSpan span) {
-        long laterOffset = fetchOffset(
-                partition, OffsetSpec.forTimestamp(span.maxTimestamp() + 1), IsolationLevel.READ_UNCOMMITTED);
-        if (laterOffset >= 0 && Math.max(startOffset, laterOffset) < endOffset) {
-            requireNoCommittedRecord(partition, Math.max(startOffset, laterOffset), endOffset, span.maxTimestamp());
+        ListOffsetsResultInfo later = search.findFirstRecords(
+                        Map.of(partition, startOffset), Map.of(partition, endOffset), span.maxTimestamp() + 1)
+                .get(partition);
+        if (later != null && Math.max(startOffset, later.offset()) < endOffset) {
+            requireNoCommittedRecord(partition, Math.max(startOffset, later.offset()), endOffset, span.maxTimestamp());
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -46,6 +47,17 @@ final class MergingReader implements AutoCloseable {
             Map<TopicPartition, Long> startOffsets,
             Map<TopicPartition, Long> endOffsets,
             Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
+        readWhile(startOffsets, endOffsets, record -> {
+            visitor.accept(record);
+            return true;
+        });
+    }
+
+    /** Like {@link #readRecords}, but a partition ends at the first record for which {@code visitor} returns false. */
+    void readWhile(
+            Map<TopicPartition, Long> startOffsets,
+            Map<TopicPartition, Long> endOffsets,
+            Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
         try (KafkaConsumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             consumer.assign(startOffsets.keySet());
@@ -62,7 +74,9 @@ final class MergingReader implements AutoCloseable {
                 if (drainedPartitions.isEmpty()) {
                     Deque<ConsumerRecord<byte[], byte[]>> buffer = buffers.remove();
                     ConsumerRecord<byte[], byte[]> record = buffer.removeFirst();
-                    visitor.accept(record);
+                    if (!visitor.test(record)) {
+                        continue;
+                    }
                     TopicPartition partition = new TopicPartition(record.topic(), record.partition());
                     if (!buffer.isEmpty()) {
                         buffers.add(buffer);

@@ -40,6 +40,7 @@ final class StartResolver {
     private final TopicBinding topics;
     private final FingerprintReader fingerprints;
     private final LogVerifier verifier;
+    private final TimestampSearch search;
 
     StartResolver(
             KafkaIngest.Settings settings,
@@ -47,7 +48,9 @@ final class StartResolver {
             ClusterBinding cluster,
             TopicBinding topics,
             FingerprintReader fingerprints,
-            LogVerifier verifier) {
+            LogVerifier verifier,
+            TimestampSearch search) {
+        this.search = search;
         this.verifier = verifier;
         this.fingerprints = fingerprints;
         this.settings = settings;
@@ -102,7 +105,7 @@ final class StartResolver {
         return startAtCursor(cursor, metadata.requestLastOffsets());
     }
 
-    /** Throws if partitions were added while {@code partition} had records from {@code offset} on. */
+    /** Throws if partitions were added while {@code partition} had records from {@code offset} on. It blocks, and any thread may call it. */
     void requireNoLagAtGrowth(TopicPartition partition, long offset, int formerPartitionCount) {
         long endOffset = fetchOffsetInfo(partition, OffsetSpec.latest()).offset();
         if (endOffset > offset) {
@@ -216,8 +219,10 @@ final class StartResolver {
 
     /** Requires that the partition starts at offset 0. */
     private boolean startsWithOldRecord(TopicPartition partition) {
-        ListOffsetsResultInfo first = fetchOffsetInfo(partition, OffsetSpec.forTimestamp(0));
-        return first.offset() >= 0 && first.timestamp() < System.currentTimeMillis() - MAX_FIRST_RECORD_AGE.toMillis();
+        long endOffset = fetchOffsetInfo(partition, OffsetSpec.latest()).offset();
+        ListOffsetsResultInfo first = search.findFirstRecords(Map.of(), Map.of(partition, endOffset), 0)
+                .get(partition);
+        return first != null && first.timestamp() < System.currentTimeMillis() - MAX_FIRST_RECORD_AGE.toMillis();
     }
 
     /** The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0. */

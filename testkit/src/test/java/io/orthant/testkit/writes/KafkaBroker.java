@@ -68,6 +68,8 @@ final class KafkaBroker implements AutoCloseable {
                         "transaction.state.log.min.isr=1",
                         "transaction.state.log.num.partitions=1",
                         "group.initial.rebalance.delay.ms=0",
+                        "group.consumer.min.heartbeat.interval.ms=500",
+                        "group.consumer.heartbeat.interval.ms=500",
                         "group.min.session.timeout.ms=1000"));
         formatStorage(configuration);
         brokerProcess = startJava("kafka.Kafka", configuration.toString());
@@ -110,7 +112,9 @@ final class KafkaBroker implements AutoCloseable {
                         "controller.listener.names=CONTROLLER",
                         "broker.heartbeat.interval.ms=200",
                         "log.dirs=" + directory.resolve("kafka-2")));
-        formatStorage(configuration);
+        if (Files.notExists(directory.resolve("kafka-2"))) {
+            formatStorage(configuration);
+        }
         Process process = startJava("kafka.Kafka", configuration.toString());
         while (admin.describeCluster().nodes().get().size() < 2) {
             Thread.sleep(50);

@@ -37,8 +37,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.MemberToRemove;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.StickyAssignor;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -859,6 +863,158 @@ class KafkaIngestTest {
         assertThat(run).as("--stop-at-end waits for partition 1").isNotDone();
         ingest.stopAndAwait();
         assertThat(run.get()).isEqualTo(1);
+    }
+
+    /** Like a compacted segment, one before the log's start offset makes Kafka's search by timestamp find no record. */
+    @Test
+    void segmentWithoutRecordsDoesNotBlockANewGroup() throws Exception {
+        String topic = "empty-segment";
+        String value = "{\"op\":\"add\",\"tag\":\"empty-segment\",\"user_id\":1}";
+        broker.createTopic(new NewTopic(topic, 2, (short) 1).configs(Map.of("segment.ms", "1")));
+        broker.produceValue(topic, 1, value, Duration.ofMinutes(3));
+        broker.produceValue(topic, 0, value, Duration.ofMinutes(2));
+        broker.flushRecords();
+        broker.produceAdds(topic, 2, 3);
+        broker.deleteRecordsBefore(topic, 1);
+
+        try (RunningIngest _ = new RunningIngest(new KafkaIngest.Settings(
+                broker.address, List.of(topic), topic, new Properties(), null, false, true, false, false))) {
+            broker.awaitCommittedOffsets(topic, 3);
+            assertThat(client.count(topic)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void removedMemberRejoinsWhileItsGroupIsBehindABarrier() throws Exception {
+        String topic = "fenced";
+        broker.createTopic(topic, 2);
+        broker.produceTransaction(topic, "{\"op\":\"add\",\"tag\":\"fenced\",\"user_id\":1}", transaction -> {
+            broker.produceUpdate(topic, 1, "add", topic, 2);
+            broker.flushRecords();
+            try (RunningIngest first = startStaticMember(topic, "first");
+                    RunningIngest second = startStaticMember(topic, "second")) {
+                Duration timeout = Duration.ofSeconds(40);
+                Waits.waitUntil("both members own a partition", timeout, () -> countOwners(topic) == 2);
+                // A member polls the other's commits only after it has loaded its own partition.
+                Thread.sleep(1000);
+                broker.admin
+                        .removeMembersFromConsumerGroup(
+                                topic,
+                                new RemoveMembersFromConsumerGroupOptions(
+                                        List.of(new MemberToRemove("first"), new MemberToRemove("second"))))
+                        .all()
+                        .get();
+                Waits.waitUntil(
+                        "both members rejoin or one exits",
+                        timeout,
+                        () -> first.run.isDone() || second.run.isDone() || countOwners(topic) == 2);
+                assertThat(first.run).isNotDone();
+                assertThat(second.run).isNotDone();
+                transaction.commitTransaction();
+                broker.awaitCommittedOffsets(topic, 3);
+                assertThat(client.count(topic)).isEqualTo(2);
+            } catch (Exception e) {
+                throw new AssertionError(e);
+            }
+        });
+    }
+
+    @Test
+    void growthWithAnUnreachableLeaderStopsNoOtherTopic() throws Exception {
+        String topic = "unreachable";
+        Properties properties = new Properties();
+        // The partitions keep their writers in the rebalance that follows the growth.
+        properties.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
+        properties.put("metadata.max.age.ms", "200");
+        broker.createTopic("reachable", 1);
+        Process secondBroker = broker.startSecondBroker();
+        try {
+            broker.createTopic(new NewTopic(topic, Map.of(0, List.of(1), 1, List.of(2))));
+            broker.produceUpdate(topic, 1, "add", topic, 0);
+            broker.flushRecords();
+            try (RunningIngest _ = new RunningIngest(new KafkaIngest.Settings(
+                    broker.address,
+                    List.of(topic, "reachable"),
+                    topic,
+                    properties,
+                    null,
+                    false,
+                    false,
+                    false,
+                    false))) {
+                broker.awaitCommittedOffsets(topic, 1);
+                // After SIGKILL, the controller lists the broker as the leader until its session expires.
+                secondBroker.destroyForcibly().waitFor();
+                broker.admin
+                        .createPartitions(Map.of(topic, NewPartitions.increaseTo(3, List.of(List.of(1)))))
+                        .all()
+                        .get();
+                Duration timeout = Duration.ofSeconds(40);
+                Waits.waitUntil("the added partition has a commit", timeout, () -> countCommits(topic) == 4);
+
+                broker.produceAdds("reachable", 0, 1);
+
+                broker.awaitCommittedOffsets(topic, 2);
+                assertThat(client.count("reachable")).isEqualTo(1);
+            }
+        } finally {
+            secondBroker.destroyForcibly().waitFor();
+            broker.admin.unregisterBroker(2).all().get();
+        }
+    }
+
+    /** A consumer on its own thread. Closing stops it, and throws its failure. */
+    private static final class RunningIngest implements AutoCloseable {
+        private final KafkaIngest ingest;
+        private final FutureTask<Long> run;
+
+        RunningIngest(KafkaIngest.Settings settings) throws IOException {
+            ingest = new KafkaIngest(
+                    settings,
+                    IdType.INTEGER,
+                    client::updateAsync,
+                    client::proposeCursorAsync,
+                    () -> CompletableFuture.completedFuture("first"));
+            run = new FutureTask<>(ingest::ingestRecords);
+            Thread.ofPlatform().start(run);
+        }
+
+        @Override
+        public void close() {
+            ingest.stopAndAwait();
+            assertThat(run).succeedsWithin(Duration.ofSeconds(60));
+        }
+    }
+
+    private static RunningIngest startStaticMember(String topic, String instanceId) throws IOException {
+        Properties properties = new Properties();
+        properties.putAll(Map.of("group.protocol", "consumer", "group.instance.id", instanceId));
+        return new RunningIngest(new KafkaIngest.Settings(
+                broker.address, List.of(topic), topic, properties, null, false, false, false, false));
+    }
+
+    /** Returns 0 while the group does not exist. */
+    private static long countOwners(String groupId) {
+        return broker.admin
+                .describeConsumerGroups(List.of(groupId))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .thenApply(groups -> groups.get(groupId).members().stream()
+                        .filter(member -> !member.assignment().topicPartitions().isEmpty())
+                        .count())
+                .exceptionally(_ -> 0L)
+                .join();
+    }
+
+    private static int countCommits(String groupId) {
+        return broker.admin
+                .listConsumerGroupOffsets(groupId)
+                .partitionsToOffsetAndMetadata()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .size();
     }
 
     @Test
