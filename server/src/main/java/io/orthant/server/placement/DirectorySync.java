@@ -210,10 +210,14 @@ final class DirectorySync {
         }
     }
 
-    /** This node's requests for such a range fail until its leader has learned the bounds and split there. */
+    /**
+     * This node's requests for such a range fail until its leader has learned the bounds and split there. The controller passes the
+     * routes on to the nodes of the abandoned half, which then stops serving.
+     */
     private void sendAbandonedBounds() {
         for (RangeDescriptor descriptor : directory.getRoutes().listRangesLackingBounds()) {
             descriptor.configuration().members().forEach(member -> sendRoutes(member.nodeId(), descriptor.interval()));
+            sendToController(new DirectoryReply(directory.createPartialDelta(descriptor.interval(), Long.MAX_VALUE)));
         }
     }
 

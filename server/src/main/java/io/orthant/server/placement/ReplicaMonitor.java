@@ -125,7 +125,12 @@ final class ReplicaMonitor {
     private void repeatAbandonedSplits() {
         for (LocalReplica replica : List.copyOf(replicas.getReplicas())) {
             RangeDescriptor local = replica.getDescriptor();
-            if (replica.isLeader() && directory.getRoutes().lacksKnownBound(local)) {
+            if (!directory.getRoutes().lacksKnownBound(local)) {
+                continue;
+            }
+            // Without a leader nothing else reports the range, and the abandoned half serves until it learns of it.
+            publishReplica(replica);
+            if (replica.isLeader()) {
                 List<Route> routes = directory.getRoutes().getRoutes(local.interval());
                 replica.proposeSplit(routes.get(routes.size() / 2).getInterval().firstId(), _ -> {});
             }

@@ -28,6 +28,14 @@ public record RangeDescriptor(IdInterval interval, Configuration configuration) 
         return getGeneration() >= ReconciliationPlanner.GENERATION_MARGIN;
     }
 
+    /**
+     * Returns whether {@code other}, the configuration of an overlapping range, follows a reconciliation that this descriptor lacks.
+     * Nothing else raises a generation that far.
+     */
+    public boolean precedesReconciliation(Configuration other) {
+        return other.generation() - getGeneration() > ReconciliationPlanner.GENERATION_MARGIN / 2;
+    }
+
     public long getGeneration() {
         return configuration.generation();
     }

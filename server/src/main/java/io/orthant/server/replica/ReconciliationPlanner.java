@@ -83,14 +83,7 @@ final class ReconciliationPlanner {
         }
         // The bounds of an abandoned right half stay, since no route forgets one. Its data is older than this log's.
         replicas.removeIf(replica -> getRangeId(replica) != log.getRangeId()
-                && isAbandoned(
-                        replica.range().descriptor().getGeneration(),
-                        log.configuration().generation()));
-    }
-
-    /** A right half has a higher generation than any log that lacks its split, unless that log was reconciled without it. */
-    private static boolean isAbandoned(long rightHalfGeneration, long parentGeneration) {
-        return parentGeneration - rightHalfGeneration > GENERATION_MARGIN / 2;
+                && replica.range().descriptor().precedesReconciliation(log.configuration()));
     }
 
     Plan createPlan(Damage damage, RandomGenerator random) {
@@ -101,7 +94,7 @@ final class ReconciliationPlanner {
         for (Map.Entry<String, RecoveryReply> reply : replies.entrySet()) {
             if (reply.getValue().replicas().stream()
                     .anyMatch(replica -> getRangeId(replica) == log.getRangeId()
-                            && replica.appliedEntry().isAfter(log.lastEntry()))) {
+                            && replica.committedEntry().isAfter(log.lastEntry()))) {
                 return new Refusal("wait for the newer log on node " + reply.getKey());
             }
         }

@@ -38,7 +38,8 @@ public final class RecoveryMessages {
     /** A committed descriptor, and the highest term that the sender knows of its range. */
     public record KnownRange(RangeDescriptor descriptor, long term) {}
 
-    public record HostedReplica(KnownRange range, int replicaId, LogPosition appliedEntry, TermHistory terms) {}
+    /** @param committedEntry may be far ahead of {@code range}, which is the applied state, while the replica replays its log */
+    public record HostedReplica(KnownRange range, int replicaId, LogPosition committedEntry, TermHistory terms) {}
 
     /** A node's directory. {@code metadata} is empty unless the request covers the system range. */
     public record DirectoryState(

@@ -157,7 +157,7 @@ final class RecoverySurveyor {
                 hosted.add(new HostedReplica(
                         new KnownRange(replica.getDescriptor(), raft.getTerm()),
                         raft.getReplicaId(),
-                        getAppliedEntry(replica),
+                        RemovalChecker.getCommittedEntry(replica),
                         TermHistory.collect(replica)));
             }
         }

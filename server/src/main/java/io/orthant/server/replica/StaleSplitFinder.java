@@ -41,6 +41,6 @@ final class StaleSplitFinder {
         RangeDescriptor descriptor = replica.range().descriptor();
         return descriptor.getGeneration() >= split.generation()
                 && descriptor.interval().overlaps(split.parentInterval())
-                && replica.terms().lacksEntry(split.entry(), replica.appliedEntry());
+                && replica.terms().lacksEntry(split.entry(), replica.committedEntry());
     }
 }

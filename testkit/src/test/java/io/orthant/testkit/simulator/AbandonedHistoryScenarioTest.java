@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator ends the wait after a reboot although the disk of n2 was rolled back. Later n1 returns with the lost entries. */
 class AbandonedHistoryScenarioTest {
@@ -197,6 +198,45 @@ class AbandonedHistoryScenarioTest {
         cluster.getNode("n1").restart(true);
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(cluster.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNull();
+    }
+
+    /** To n1 and n4, this is an ordinary restart beside two nodes that are down (journal/bug-lost-right-half-returns.md). */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lostRightHalfWithAMajorityAnswersNoReadWhileNoSurvivorIsReachable() {
+        startLostRightHalfWhileSurvivorsArePaused();
+        assertNoStaleRead(List.of("n1", "n4"));
+    }
+
+    /** Only n2 and n3 have the user {@code RIGHT_ID + 1}. */
+    private void startLostRightHalfWhileSurvivorsArePaused() {
+        cluster.addNode();
+        rollBackSecondNode(() -> {
+            splitRange(RIGHT_RANGE_ID);
+            awaitResult(getCore("n2").getAdmin().move(RIGHT_RANGE_ID, "n3", "n4", Scenario.TIMEOUT));
+        });
+        cluster.getNode("n4").getMachine().killProcess();
+        acceptRollback();
+        addUsers(RIGHT_ID + 1);
+        List.of("n2", "n3")
+                .forEach(nodeId ->
+                        cluster.getNode(nodeId).getMachine().findProcess().pause());
+        List.of("n1", "n4").forEach(nodeId -> cluster.getNode(nodeId).start());
+        simulation.runFor(Duration.ofSeconds(12));
+    }
+
+    private void assertNoStaleRead(List<String> nodeIds) {
+        ReadOptions options = new ReadOptions(RIGHT_HALF, true, 1000);
+        for (String nodeId : nodeIds) {
+            long[] userIds = awaitResult(getCore(nodeId)
+                    .getQueries()
+                    .listUsers("a", 100, options, _ -> {})
+                    .thenApply(page -> page.userIds())
+                    .exceptionally(_ -> null));
+            if (userIds != null) {
+                assertThat(userIds).as("users through %s", nodeId).contains(RIGHT_ID + 1);
+            }
+        }
     }
 
     @Test

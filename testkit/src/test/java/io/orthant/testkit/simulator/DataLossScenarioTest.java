@@ -21,6 +21,7 @@ import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.placement.PlacementMessages.Metadata;
 import io.orthant.server.placement.PlacementMessages.StoreMetadataRequest;
+import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.security.Role;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -234,6 +236,32 @@ class DataLossScenarioTest {
         List.of("n1", "n2").forEach(this::stopNode);
         scenario.simulation.getNetwork().setRewriter(null);
         acceptLoss("n1", "n2");
+        assertThat(listUsers("a")).containsExactly(1);
+    }
+
+    /** After a restart, n4 is in this state until it has replayed its log: its image and its applied state list it as a learner. */
+    @Test
+    void rangeWaitsForAReplicaThatHasNotAppliedItsCommittedEntries() {
+        var _ = scenario.beginMove(0, "n3", "n4");
+        scenario.simulation.waitUntil(() -> scenario.getNode("n4").findReplica(0) != null, TIMEOUT);
+        AtomicBoolean isBlocked = new AtomicBoolean(true);
+        scenario.getNode("n4").getMachine().setMaxWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        ReplicaLogs.blockApplier(scenario.getNode("n4").findReplica(0), isBlocked::get);
+        scenario.simulation.waitUntil(() -> scenario.getNode("n3").findReplica(0) == null, Scenario.TIMEOUT);
+        addUsers("a", 1);
+        scenario.runForMillis(1000);
+        // n4 does not win the race for the election.
+        scenario.dropEnvelopes((senderNodeId, receiverNodeId, envelope) -> senderNodeId.equals("n4")
+                && envelope.rangeId() == 0
+                && scenario.getNode(receiverNodeId).findReplica(0) != null);
+        List.of("n1", "n2").forEach(this::restartWithEmptyDisk);
+        scenario.cluster.clearReplicaHistory();
+        scenario.runForMillis(10_000);
+
+        isBlocked.set(false);
+        scenario.simulation.getNetwork().setRewriter(null);
+        List.of("n1", "n2", "n4").forEach(nodeId -> scenario.getNode(nodeId).restart(true));
+        waitUntilRecovered();
         assertThat(listUsers("a")).containsExactly(1);
     }
 
