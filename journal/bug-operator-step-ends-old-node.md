@@ -10,4 +10,4 @@ Found by an independent tester (a model), area `recovery-fixes2`, on real proces
 
 **Cost.** A member that can send but not receive delays the step until it is stopped. An old node that is down during the step must still be upgraded before it starts, as the changelog says.
 
-**Test.** `MixedReleaseRecoveryScenarioTest`.
+**Test.** `MixedReleaseRecoveryScenarioTest`. Its first form passed without the fix: it rebooted the old node, but 69a9d54 does not notice a reboot, so the test must only restart it.

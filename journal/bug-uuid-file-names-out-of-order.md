@@ -12,4 +12,4 @@ So `day=2/UUID` and `day=10/UUID` are right on both levels.
 **Other options.** No comparator of two names can do this. Text order for names of equal length is not transitive. Treating only all-digit tokens as numbers fails when a hexadecimal token happens to have no letter.
 Comparing tokens by their length first puts `2rm` before `1adds`.
 
-**Test.** `FileOrderTest`, with eight naming schemes. With the earlier comparator, the schemes with UUIDs and ULIDs fail.
+**Test.** `FileOrderTest`, with eight naming schemes. With the earlier comparator, three of them fail.

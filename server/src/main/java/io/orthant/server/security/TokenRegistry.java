@@ -176,7 +176,6 @@ public final class TokenRegistry {
         return Stream.concat(
                         pendingIds.stream(),
                         view.getNodes().stream()
-                                .filter(node -> node.state().isRunning())
                                 .map(NodeInfo::nodeId)
                                 .filter(nodeId -> gossip.hasValidBootstrapToken(
                                         nodeId, getTable().getRevocations())))

@@ -2,8 +2,10 @@ package io.orthant.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.replica.RangeDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,6 +24,23 @@ class BootstrapReplacementScenarioTest {
         assertThat(revokeBootstrapToken("n1")).containsExactly("n2", "n3");
         assertThat(revokeBootstrapToken("n2")).isEmpty();
         assertThat(revokeBootstrapToken("n1")).isEmpty();
+    }
+
+    @Test
+    void nodeThatIsCutOffFromTheControllerIsPendingToo() {
+        cluster.initialize();
+        String controllerNodeId =
+                cluster.findLeader(RangeDescriptor.SYSTEM_RANGE_ID).getNodeId();
+        List<String> otherNodeIds = Stream.of("n1", "n2", "n3")
+                .filter(nodeId -> !nodeId.equals(controllerNodeId))
+                .toList();
+        cluster.getNode(otherNodeIds.getFirst()).restartWithBootstrapToken("replacement");
+        cluster.waitUntilRecovered();
+        cluster.getSimulation().getNetwork().cutLink(otherNodeIds.getLast(), controllerNodeId);
+        cluster.getSimulation().getNetwork().cutLink(controllerNodeId, otherNodeIds.getLast());
+        cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+        assertThat(revokeBootstrapToken(otherNodeIds.getFirst())).contains(otherNodeIds.getLast());
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.replica.RecoveryMessages.RecoveryRequest;
+import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
@@ -20,7 +21,7 @@ class MixedReleaseRecoveryScenarioTest {
         Simulation simulation = cluster.getSimulation();
         cluster.initialize();
         simulation.runFor(Duration.ofSeconds(3));
-        cluster.getNode("n1").getMachine().cutPower();
+        cluster.getNode("n1").getMachine().killProcess();
         simulation.runFor(Duration.ofSeconds(3));
         UpdateBatch batch = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, "a", IdSet.of(1))
@@ -33,10 +34,14 @@ class MixedReleaseRecoveryScenarioTest {
         cluster.getNode("n3").getMachine().cutPower();
         cluster.getNode("n3").getMachine().getDisk().deleteAllFiles();
         cluster.clearReplicaHistory();
+        // Without a snapshot n3 has no replica, so n2 must trust its disk.
         simulation
                 .getNetwork()
                 .setInterceptor((_, receiverNodeId, message) ->
-                        message instanceof RecoveryRequest && receiverNodeId.equals("n1") ? Interceptor.DROP : 0);
+                        (message instanceof RecoveryRequest && receiverNodeId.equals("n1"))
+                                        || message instanceof ChunkResponse
+                                ? Interceptor.DROP
+                                : 0);
 
         cluster.getNode("n1").start();
         cluster.getNode("n2").restart(true);

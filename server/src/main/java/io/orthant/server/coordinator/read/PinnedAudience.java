@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * All ranges agree on the saves, replaces and drops of the audience's tags. Only the event loop may call it.
  */
 final class PinnedAudience {
+    /** A broken connection causes refusals too, and a new pin may have another version. The backoffs add up to 0.5 s. */
+    private static final int MAX_SAME_PIN_RETRY_COUNT = 6;
+
     private record Part(Tile tile, long pinId) {}
 
     /** Reads the audience in ascending order, one block at a time. */
@@ -65,6 +68,7 @@ final class PinnedAudience {
             Part part = entry.getValue();
             PinnedVersion version = part.tile().toPinnedVersion();
             long fromId = Math.max(nextId, version.interval().firstId());
+            boolean needsVersion = unfinishedVersion != null || isSummarized;
             CompletableFuture<Response> response = new CompletableFuture<>();
             context.services()
                     .rpc()
@@ -80,15 +84,16 @@ final class PinnedAudience {
                                     context.options().clientId()),
                             context.deadlineNanos(),
                             context.isAbandoned(),
-                            unfinishedVersion != null || isSummarized,
+                            needsVersion,
                             response::complete);
             return response.thenCompose(received -> {
                 if (received instanceof Response.IdBlock block) {
                     advance(part, block, context);
                     return CompletableFuture.completedFuture(block);
                 }
+                boolean keepsPin = needsVersion && failureCount < MAX_SAME_PIN_RETRY_COUNT;
                 return context.awaitBackoff(failureCount)
-                        .thenCompose(_ -> pinAgain(part, context))
+                        .thenCompose(_ -> keepsPin ? CompletableFuture.allOf() : pinAgain(part, context))
                         .thenCompose(_ -> readBlock(maxIdCount, context, failureCount + 1));
             });
         }

@@ -21,6 +21,7 @@ import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
@@ -274,6 +275,31 @@ class QueryResultsTest {
                             .killProcess();
                 }))
                 .hasMessageContaining("range_unavailable");
+    }
+
+    @Test
+    void exportKeepsItsVersionAfterALostBlock() throws IOException {
+        long[] audience = LongStream.range(0, RANGE_SIZE / 8)
+                .map(value -> RANGE_SIZE + value * 8)
+                .toArray();
+        cluster.addUsers("a", audience);
+        AtomicInteger lostCount = new AtomicInteger();
+        ExportStream stream = openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE);
+
+        long[] exported = cluster.readExport(stream, ExportFormat.TEXT, () -> {
+            cluster.addUsers("a", RANGE_SIZE + 1, 2 * RANGE_SIZE - 1);
+            // A node refuses the blocks that were queued on a connection when it was reset.
+            simulation
+                    .getNetwork()
+                    .setRewriter((_, _, message) -> message instanceof Message.Reply reply
+                                    && reply.response() instanceof Response.IdBlock
+                                    && lostCount.getAndIncrement() < 2
+                            ? new Message.Reply(reply.callId(), new Response.Refusal(), reply.times())
+                            : message);
+        });
+
+        assertThat(lostCount).hasValueGreaterThan(2);
+        assertThat(exported).isEqualTo(audience);
     }
 
     /** 20,000 chunks fit one block, but not the summary that the encoder retains. */
