@@ -28,6 +28,9 @@ public final class Leader implements Role {
     /** Far above the fsync of a busy disk. */
     private static final int STALL_TICKS = 10 * LIVE_TICKS;
 
+    /** Bounds the wait for a member that stores entries, but too slowly to catch up. */
+    private static final int MAX_LAG_TICKS = 3 * STALL_TICKS;
+
     /** A member stores no entry while it receives a snapshot. */
     private static final int SNAPSHOT_STALL_TICKS = 12 * STALL_TICKS;
     /** Above the longest election timeout: stepping down earlier would not get the group a new leader sooner. */
@@ -97,12 +100,15 @@ public final class Leader implements Role {
         return progress == null ? replicaId == node.getReplicaId() : progress.silentTicks < LIVE_TICKS;
     }
 
-    /** Returns whether waiting for the member helps. One on a stalled disk is live, since it answers heartbeats. */
+    /** Returns whether waiting for the member helps. One on a stalled disk or a slow link is live, since it answers heartbeats. */
     public boolean isAdvancing(int replicaId) {
         Progress progress = progresses.get(replicaId);
-        return isLive(replicaId)
-                && (progress == null
-                        || progress.stalledTicks < (progress.needsSnapshot ? SNAPSHOT_STALL_TICKS : STALL_TICKS));
+        if (progress == null || !isLive(replicaId)) {
+            return isLive(replicaId);
+        }
+        return progress.needsSnapshot
+                ? Math.max(progress.stalledTicks, progress.lagTicks) < SNAPSHOT_STALL_TICKS
+                : progress.stalledTicks < STALL_TICKS && progress.lagTicks < MAX_LAG_TICKS;
     }
 
     /** Returns whether the member is live, is not recovering, and has committed all but the last moment's entries. */
@@ -197,6 +203,7 @@ public final class Leader implements Role {
                 progress.scheduleHeartbeat();
             }
         }
+        progresses.forEach(this::updateLagTicks);
         if (elapsedTicks % (2 * RaftNode.HEARTBEAT_TICKS) == 0) {
             inSyncIndex = recentCommitIndex;
             recentCommitIndex = node.getCommitIndex();
@@ -206,6 +213,12 @@ public final class Leader implements Role {
         }
         if (!hasQuorumWithin(CHECK_QUORUM_TICKS)) {
             node.becomeFollower(node.getTerm());
+        }
+    }
+
+    private void updateLagTicks(int replicaId, Progress progress) {
+        if (isLive(replicaId)) {
+            progress.lagTicks = Math.clamp(progress.lagTicks + (isInSync(replicaId) ? -1 : 1), 0, SNAPSHOT_STALL_TICKS);
         }
     }
 

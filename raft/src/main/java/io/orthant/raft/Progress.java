@@ -30,6 +30,9 @@ final class Progress {
 
     long stalledIndex;
 
+    /** Rises with each tick in which the member is live and not in sync, and falls with each in which it is in sync. */
+    int lagTicks;
+
     /** The end of the common log is unknown, so only empty appends are sent. */
     boolean isProbing = true;
 
