@@ -17,8 +17,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays the first log write on a data directory of release 0.1.0, after which that release refuses the directory, until a
- * majority of every range has converted its segment files. So one of the two versions can always serve all ranges.
+ * Delays the first log write on a data directory of release 0.1.0, after which that release refuses the directory, until all
+ * members of every range have converted their segment files. So one of the two versions can always serve all ranges.
+ *
+ * <p>A majority is not enough: 0.1.0 leaves no proof that a disk is current, so {@link RecoveryController#handleReboot} makes
+ * each range wait for all of its replicas.
  */
 final class ConversionBarrier {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConversionBarrier.class);
@@ -47,13 +50,13 @@ final class ConversionBarrier {
     }
 
     /** Runs {@code callback} once the log of {@code stored}, whose files are converted, may be rewritten. */
-    void awaitMajorities(StoredNode stored, Runnable callback) {
+    void awaitMembers(StoredNode stored, Runnable callback) {
         storedConfigurations = stored.replicas().stream()
                 .map(replica -> replica.log.getLatestConfiguration())
                 .toList();
         preparedNodeIds.add(environment.nodeId());
         pendingCallback = callback;
-        pollMajorities();
+        pollMembers();
     }
 
     void handleReport(String nodeId, ConversionReport report) {
@@ -66,23 +69,18 @@ final class ConversionBarrier {
         }
     }
 
-    private void pollMajorities() {
+    private void pollMembers() {
         if (pendingCallback == null) {
             return;
         }
         List<Configuration> configurations = new ArrayList<>(storedConfigurations);
         directory.get().listDescriptors().forEach(descriptor -> configurations.add(descriptor.configuration()));
         Set<String> peerNodeIds = new TreeSet<>();
-        Set<String> missingNodeIds = new TreeSet<>();
         for (Configuration configuration : configurations) {
-            Set<String> voterNodeIds = new TreeSet<>(
-                    configuration.getVoters().stream().map(Member::nodeId).toList());
-            peerNodeIds.addAll(voterNodeIds);
-            voterNodeIds.removeAll(preparedNodeIds);
-            if (configuration.getVoterCount() - voterNodeIds.size() < configuration.getQuorumSize()) {
-                missingNodeIds.addAll(voterNodeIds);
-            }
+            configuration.members().stream().map(Member::nodeId).forEach(peerNodeIds::add);
         }
+        Set<String> missingNodeIds = new TreeSet<>(peerNodeIds);
+        missingNodeIds.removeAll(preparedNodeIds);
         if (missingNodeIds.isEmpty()) {
             releaseBarrier();
             return;
@@ -91,12 +89,12 @@ final class ConversionBarrier {
         peerNodeIds.forEach(nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, new ConversionReport(false)));
         if (reportCount++ % REPORTS_PER_WARNING == 0) {
             LOGGER.warn(
-                    "The upgrade from release 0.1.0 waits for nodes {}, without which a range has no majority. Start them, or"
-                            + " stop all nodes and start release 0.1.0 again. If they are lost, restart this node with"
+                    "The upgrade from release 0.1.0 waits for nodes {}, which hold replicas. Start them, or"
+                            + " stop all nodes and start release 0.1.0 again. If they are lost, restart all other nodes with"
                             + " --accept-data-loss",
                     missingNodeIds);
         }
-        environment.loop().schedule(REPORT_PERIOD_NANOS, this::pollMajorities);
+        environment.loop().schedule(REPORT_PERIOD_NANOS, this::pollMembers);
     }
 
     private void releaseBarrier() {

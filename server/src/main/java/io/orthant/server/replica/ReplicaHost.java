@@ -178,7 +178,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         transport.register(ConversionReport.class, barrier::handleReport);
         StoreLoader.loadStore(environment, segmentFiles, stored -> {
             if (stored.log().version() == 1 && !acceptsDataLoss) {
-                barrier.awaitMajorities(stored, () -> openStore(stored, activator));
+                barrier.awaitMembers(stored, () -> openStore(stored, activator));
             } else {
                 openStore(stored, activator);
             }

@@ -49,11 +49,15 @@ class ClusterMigrationTest {
                 .hasSize(machines.size());
     }
 
+    /** The first start counts as a reboot, after which a majority of a range does not serve without the other replica. */
     @Test
-    void majoritiesStartWithoutTheOtherNodesWhichFollowLater() {
+    void majoritiesWaitForTheOtherNodesBeforeTheyLeaveTheRelease() {
+        Map<String, ByteBuffer> oldFiles = readFiles();
+
         startNodes(false, "n2", "n3");
         startNodes(false, "n4");
-        assertThat(cores.values()).allMatch(core -> core.getReplicas().isStarted());
+        assertThat(cores.values()).noneMatch(core -> core.getReplicas().isStarted());
+        assertThat(readFiles()).containsAllEntriesOf(oldFiles);
 
         startNodes(false, "n1", "n5");
         assertThat(cores.values()).allMatch(core -> core.getReplicas().isStarted());
@@ -67,6 +71,17 @@ class ClusterMigrationTest {
         startNodes(true, "n3");
 
         assertThat(cores.values()).allMatch(core -> core.getReplicas().isStarted());
+    }
+
+    @Test
+    void majoritiesThatAcceptDataLossStartWithoutTheOtherNodesWhichFollowLater() {
+        startNodes(true, "n2", "n3", "n4");
+        assertThat(cores.values()).allMatch(core -> core.getReplicas().isStarted());
+
+        startNodes(false, "n1", "n5");
+        assertThat(cores.values()).allMatch(core -> core.getReplicas().isStarted());
+        assertThat(MigrationCrashTest.countUsers(cores.get("n5").getReplicas(), "registered"))
+                .isEqualTo(40_000);
     }
 
     private void startNodes(boolean acceptsDataLoss, String... nodeIds) {
