@@ -18,3 +18,5 @@ A node of 0.1.0 that returns to a cluster of 69a9d54 needs that option or one up
 **Limits.** The ranges come from the node's own replicas and its stored routes, which may lack the moves of the last 5 s before the stop.
 
 **Test.** `ClusterMigrationTest`, on directories that 0.1.0 wrote. `noNodeLeavesTheReleaseWhileARangeLacksAConvertedMajority` failed without the fix.
+
+A majority turned out not to be enough: see bug-upgrade-with-missing-node.md.
