@@ -43,7 +43,7 @@ versions were issued again, and every comparison of them preferred the abandoned
 ## What remains
 
 - A rolled-back disk beside an empty one was at first left as a limit, and [fixed later](bug-empty-disk-confirms-rollback.md).
-- A lost right half whose majority was missing during the operator's step can elect a leader when it returns. No test covers that.
+- A lost right half whose majority was missing during the operator's step can elect a leader when it returns. That was [fixed later](bug-lost-right-half-returns.md), as far as it can be.
 
 ## Tests
 

@@ -54,6 +54,12 @@ final class Replica implements LocalReplica {
         /** Returns whether a replica or a tombstone of another range starts inside the bounds of {@code descriptor}. */
         boolean hasHostedRightHalf(RangeDescriptor descriptor);
 
+        /**
+         * Returns whether this node's route for the range follows a reconciliation that {@code descriptor} lacks. The replica then
+         * lags, or belongs to an abandoned history, whose own majority would confirm its reads and writes.
+         */
+        boolean isSuperseded(RangeDescriptor descriptor);
+
         /** After a restart or a snapshot, the right half may exist already, or may have been removed or lost since. */
         void createRightHalf(Replica parent, long splitIndex, RangeState state);
 
@@ -241,6 +247,9 @@ final class Replica implements LocalReplica {
         if (isClosed || raft.isRecovering() || isPreSplit() || hasStaleBounds()) {
             return null;
         }
+        if (host.isSuperseded(getDescriptor())) {
+            return null;
+        }
         long index = raft.getAttestedIndex();
         long generation = raft.getLog().getConfigurationAt(index).generation();
         IdInterval interval = getDescriptor().interval();
@@ -286,7 +295,7 @@ final class Replica implements LocalReplica {
     @Override
     public void proposeWrite(Write write, WriteCallback callback) {
         Leadership current = updateLeadership();
-        if (current == null) {
+        if (current == null || host.isSuperseded(getDescriptor())) {
             callback.onOutcome(Outcome.NOT_LEADER, 0);
             return;
         }

@@ -319,6 +319,12 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     @Override
+    public boolean isSuperseded(RangeDescriptor descriptor) {
+        RangeDescriptor known = directory.findDescriptor(descriptor.getRangeId());
+        return known != null && descriptor.precedesReconciliation(known.configuration());
+    }
+
+    @Override
     public void createRightHalf(Replica parent, long splitIndex, RangeState state) {
         RangeImage image = state.createImage();
         long rangeId = image.descriptor().getRangeId();

@@ -200,6 +200,31 @@ class AbandonedHistoryScenarioTest {
         assertThat(cluster.getNode("n1").findReplica(RIGHT_RANGE_ID)).isNull();
     }
 
+    @Test
+    void lostRightHalfWithAMajorityStopsOnceASurvivorIsReachable() {
+        startLostRightHalfWhileSurvivorsArePaused();
+        List.of("n2", "n3").forEach(nodeId -> cluster.getNode(nodeId).resume());
+        assertNoStaleRead(List.of("n2", "n3"));
+        simulation.runFor(Duration.ofSeconds(5));
+        assertNoStaleRead(List.of("n1", "n2", "n3", "n4"));
+
+        List<Long> acknowledgedIds = new ArrayList<>(List.of(RIGHT_ID + 1));
+        for (int index = 1; index <= 4; index++) {
+            long userId = RIGHT_ID + 10 + index;
+            awaitResult(getCore("n" + index)
+                    .getWrites()
+                    .update(createAddition(userId), OPTIONS)
+                    .thenRun(() -> acknowledgedIds.add(userId))
+                    .exceptionally(_ -> null));
+        }
+        cluster.getNodes().forEach(node -> node.restart(true));
+        waitUntilRecovered();
+        for (SimulatedNode node : cluster.getNodes()) {
+            assertThat(LongStream.of(awaitResult(listUsers(node.getNodeId()))).boxed())
+                    .containsAll(acknowledgedIds);
+        }
+    }
+
     /** To n1 and n4, this is an ordinary restart beside two nodes that are down (journal/bug-lost-right-half-returns.md). */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
