@@ -78,7 +78,7 @@ final class FakeCluster {
     private final List<NodeInfo> nodes = new ArrayList<>();
 
     FakeCluster(long seed, int nodeCount, int rangeCount, int relayNodeCount) {
-        simulation = new Simulation(seed, new RecordCodec(WriteMessages.TYPES));
+        simulation = new Simulation(seed, RecordCodec.createExtensible(WriteMessages.TYPES));
         for (int index = 0; index < nodeCount; index++) {
             String nodeId = "n" + index;
             machines.put(nodeId, simulation.addMachine(nodeId));
