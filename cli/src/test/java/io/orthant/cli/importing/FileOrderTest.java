@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileOrderTest {
     private static final int FILE_COUNT = 400;
@@ -45,6 +46,30 @@ class FileOrderTest {
                         .mapToObj(index -> Path.of(formatUlid(index)))
                         .toList()))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsFractionsOfASecond() {
+        List<String> expected = List.of("changes-17.5028164.csv", "changes-17.570878.csv");
+
+        assertThat(FileOrder.sortByName(expected, name -> name)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsUlidsBesideANumberedFile() {
+        List<String> expected = List.of("0000_snapshot.csv", "01M467X.csv", "01M46ZZ.csv");
+
+        assertThat(FileOrder.sortByName(expected, name -> name)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsNumbersBeforeAHexadecimalLetter() {
+        List<String> expected = List.of("2changes.csv", "10changes.csv");
+
+        assertThat(FileOrder.sortByName(expected, name -> name)).isEqualTo(expected);
     }
 
     private static String formatUuid(int index) {

@@ -32,7 +32,7 @@ class SimulatorTest {
         assertThat(statistics.getCount("completed moves")).isGreaterThan(SEED_COUNT);
     }
 
-    /** Any change of the code can move this case, and the next two, to another seed. */
+    /** Any change of the code can move this case, and the following ones, to another seed. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void founderBecomesReadyAfterAPowerLossDuringTheFounding() {
@@ -49,6 +49,30 @@ class SimulatorTest {
     @ExpectedToFail(withExceptions = AssertionError.class)
     void nodeDeletesUnusedSegmentsAfterAnAcceptedLoss() {
         assertSeedPasses(9354);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rangeContinuesFromTheNewestLogThatIsLeft() {
+        assertSeedPasses(18186);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void writeAfterTheOperatorsStepSurvives() {
+        assertSeedPasses(18570);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void systemRangeRegainsThreeVoters() {
+        assertSeedPasses(15969);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void writesSucceedAfterTheFaults() {
+        assertSeedPasses(18345);
     }
 
     private static void assertSeedPasses(long seed) {
