@@ -41,27 +41,36 @@ final class WarmUp implements AutoCloseable {
     /** Another socket can take a free port before the temporary node binds it. */
     private static final int MAX_START_ATTEMPTS = 3;
 
-    /** 8,000 counts. The optimizing compiler takes a method after 5,000 calls. */
+    /** 8,000 or 24,000 counts, by the {@link WarmUpSize}. */
     private static final int ROUND_COUNT = 40;
 
     private final Path directory;
     private final boolean isSecure;
+    private final WarmUpSize size;
     private final List<Node> nodes = new ArrayList<>();
     private final CompletableFuture<Long> result = new CompletableFuture<>();
     private final CompletableFuture<Boolean> endOfWork = new CompletableFuture<>();
 
-    private WarmUp(Path directory, boolean isSecure) {
+    private WarmUp(Path directory, boolean isSecure, WarmUpSize size) {
         this.directory = directory;
         this.isSecure = isSecure;
+        this.size = size;
     }
 
     /** Starts a fixed amount of work in the background, and abandons it after {@code timeout}. */
     static WarmUp start(Path dataDirectory, boolean isSecure, Duration timeout) throws IOException {
-        return start(dataDirectory, isSecure, timeout, ROUND_COUNT);
+        Runtime runtime = Runtime.getRuntime();
+        return start(
+                dataDirectory,
+                isSecure,
+                timeout,
+                WarmUpSize.selectSize(runtime.maxMemory(), runtime.availableProcessors()),
+                ROUND_COUNT);
     }
 
-    static WarmUp start(Path dataDirectory, boolean isSecure, Duration timeout, int roundCount) throws IOException {
-        WarmUp warmUp = new WarmUp(dataDirectory.resolve(DIRECTORY_NAME), isSecure);
+    static WarmUp start(Path dataDirectory, boolean isSecure, Duration timeout, WarmUpSize size, int roundCount)
+            throws IOException {
+        WarmUp warmUp = new WarmUp(dataDirectory.resolve(DIRECTORY_NAME), isSecure, size);
         warmUp.deleteDirectory();
         if (timeout.isPositive()) {
             Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(timeout, roundCount));
@@ -112,7 +121,7 @@ final class WarmUp implements AutoCloseable {
         Executor threads = task -> Thread.ofPlatform().name("warm-up").daemon().start(task);
         CompletableFuture<?> evaluator = CompletableFuture.runAsync(() -> Evaluator.warmUp(endOfWork::isDone), threads);
         try (OrthantClient client = startCluster()) {
-            WarmUpTraffic traffic = new WarmUpTraffic(client, threads, endOfWork::isDone);
+            WarmUpTraffic traffic = new WarmUpTraffic(client, size, threads, endOfWork::isDone);
             var _ = CompletableFuture.runAsync(() -> traffic.sendRequests(NODE_COUNT, roundCount), threads)
                     .thenCompose(_ -> evaluator)
                     .handle((_, failure) ->

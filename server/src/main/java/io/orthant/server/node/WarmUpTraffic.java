@@ -26,17 +26,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The requests of {@link WarmUp}. They are small and many, since the JVM compiles a method after a number of calls. */
+/** The requests of {@link WarmUp}. Most are small and they are many, since the JVM compiles a method after a number of calls. */
 final class WarmUpTraffic {
-    private static final int USER_COUNT = 1 << 18;
-    private static final int TAG_COUNT = 200;
     private static final int UPDATES_PER_REQUEST = 50;
-
-    /** Enough for counts to share batches. */
-    private static final int COUNT_THREAD_COUNT = 8;
-
+    private static final int MAX_IDS_PER_UPDATE = 300;
     private static final int UPDATE_THREAD_COUNT = 2;
-    private static final int COUNTS_PER_ROUND = 200;
     private static final int UPDATES_PER_ROUND = 20;
     private static final int ROUNDS_PER_BULK_OPERATION = 8;
 
@@ -45,19 +39,22 @@ final class WarmUpTraffic {
             "?",
             "? AND ? AND NOT ?",
             "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
-            "? OR ? OR ? OR ? OR ? OR ? OR ? OR ? OR ? OR ?");
+            "(? OR ? OR ? OR ? OR ?) AND ".repeat(3) + "NOT (? OR ? OR ? OR ? OR ?)",
+            "? OR ".repeat(19) + "?");
 
     private interface Operation {
         void run() throws IOException;
     }
 
     private final OrthantClient client;
+    private final WarmUpSize size;
     private final Executor threads;
     private final BooleanSupplier isCancelled;
     private final LongAdder successCount = new LongAdder();
 
-    WarmUpTraffic(OrthantClient client, Executor threads, BooleanSupplier isCancelled) {
+    WarmUpTraffic(OrthantClient client, WarmUpSize size, Executor threads, BooleanSupplier isCancelled) {
         this.client = client;
+        this.size = size;
         this.threads = threads;
         this.isCancelled = isCancelled;
     }
@@ -69,12 +66,13 @@ final class WarmUpTraffic {
     /** Founds and loads the cluster, and then sends {@code roundCount} rounds of every kind of request. */
     void sendRequests(int nodeCount, int roundCount) {
         client.getAdmin().initialize(nodeCount);
-        client.getAdmin().split(USER_COUNT / 2);
+        client.getAdmin().split(size.userCount() / 2);
         importBundle("t", 1);
         List<CompletableFuture<?>> senders = new ArrayList<>();
-        for (int index = 0; index < COUNT_THREAD_COUNT; index++) {
+        for (int index = 0; index < size.countThreadCount(); index++) {
             senders.add(startSender(
-                    () -> client.count(generateExpression()), roundCount * COUNTS_PER_ROUND / COUNT_THREAD_COUNT));
+                    () -> client.count(generateExpression()),
+                    roundCount * size.countsPerRound() / size.countThreadCount()));
         }
         for (int index = 0; index < UPDATE_THREAD_COUNT; index++) {
             senders.add(startSender(this::sendUpdates, roundCount * UPDATES_PER_ROUND / UPDATE_THREAD_COUNT));
@@ -82,8 +80,8 @@ final class WarmUpTraffic {
         senders.add(startSender(this::readInBulk, Math.ceilDiv(roundCount, ROUNDS_PER_BULK_OPERATION)));
         senders.add(startSender(this::writeInBulk, Math.ceilDiv(roundCount, ROUNDS_PER_BULK_OPERATION)));
         // Splits of loaded ranges follow every first load, and cause checkpoints and compactions.
-        client.getAdmin().split(USER_COUNT / 4);
-        client.getAdmin().split(USER_COUNT / 4 * 3);
+        client.getAdmin().split(size.userCount() / 4);
+        client.getAdmin().split(size.userCount() / 4 * 3L);
         senders.forEach(CompletableFuture::join);
     }
 
@@ -112,9 +110,12 @@ final class WarmUpTraffic {
                         drawInteger(5) == 0 ? Update.Op.REMOVE : Update.Op.ADD,
                         drawTag(),
                         ThreadLocalRandom.current()
-                                .longs(1 + drawInteger(3), 0, USER_COUNT + successCount.sum())
+                                .longs(
+                                        drawInteger(8) == 0 ? 1 + drawInteger(MAX_IDS_PER_UPDATE) : 1,
+                                        0,
+                                        size.userCount() + successCount.sum())
                                 .toArray()))
-                .limit(UPDATES_PER_REQUEST)
+                .limit(drawInteger(4) == 0 ? size.maxUpdatesPerRequest() : UPDATES_PER_REQUEST)
                 .toList());
     }
 
@@ -134,13 +135,13 @@ final class WarmUpTraffic {
     }
 
     private void writeInBulk() {
-        importBundle("copy", TAG_COUNT / 10);
-        String table = Stream.generate(() -> drawInteger(USER_COUNT) + "," + drawTag())
+        importBundle("copy", size.tagCount() * 9 / 10);
+        String table = Stream.generate(() -> drawInteger(size.userCount()) + "," + drawTag())
                 .limit(UPDATES_PER_REQUEST)
                 .collect(Collectors.joining("\n", "user_id,tag\n", "\n"));
         client.importData(ImportFormat.CSV, null, false, table.getBytes(StandardCharsets.UTF_8));
         client.saveTag("saved", generateExpression());
-        client.deleteUsers(drawInteger(USER_COUNT));
+        client.deleteUsers(drawInteger(size.userCount()));
         client.getMetricsAsync(client.getNodes().getFirst().httpUrl()).join();
     }
 
@@ -149,13 +150,13 @@ final class WarmUpTraffic {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try {
             BundleWriter writer = new BundleWriter(body);
-            for (int rank = firstRank; rank <= TAG_COUNT; rank++) {
+            for (int rank = firstRank; rank <= size.tagCount(); rank++) {
                 RoaringBitmap members = RoaringBitmap.bitmapOf(ThreadLocalRandom.current()
-                        .ints(USER_COUNT / 2 / rank / rank, 0, USER_COUNT)
+                        .ints(size.userCount() / 8 / rank + 1, 0, size.userCount())
                         .toArray());
                 if (rank % 10 == 0) {
-                    long firstId = drawInteger(USER_COUNT);
-                    members.add(firstId, firstId + USER_COUNT / rank);
+                    long firstId = drawInteger(size.userCount());
+                    members.add(firstId, firstId + size.userCount() / rank);
                     members.runOptimize();
                 }
                 writer.write(tagPrefix + rank, members);
@@ -167,12 +168,12 @@ final class WarmUpTraffic {
         client.importData(ImportFormat.BUNDLE, null, false, body.toByteArray());
     }
 
-    private static String generateExpression() {
+    private String generateExpression() {
         return PLACEHOLDER.matcher(TEMPLATES.get(drawInteger(TEMPLATES.size()))).replaceAll(_ -> drawTag());
     }
 
-    private static String drawTag() {
-        return "t" + (int) Math.pow(TAG_COUNT, ThreadLocalRandom.current().nextDouble());
+    private String drawTag() {
+        return "t" + (int) Math.pow(size.tagCount(), ThreadLocalRandom.current().nextDouble());
     }
 
     private static int drawInteger(int bound) {

@@ -19,7 +19,7 @@ class WarmUpTest {
     void everyOperationSucceedsAndLeavesNoFile() throws IOException {
         Path dataFile = Files.writeString(directory.resolve("log-1"), "data");
 
-        assertThat(WarmUp.start(directory, true, Duration.ofMinutes(2), 1)
+        assertThat(WarmUp.start(directory, true, Duration.ofMinutes(2), WarmUpSize.SMALL, 1)
                         .getResult()
                         .join())
                 .isEqualTo(OPERATIONS_PER_ROUND);
@@ -29,8 +29,24 @@ class WarmUpTest {
     }
 
     @Test
+    void everyOperationOfTheLargeWarmUpSucceeds() throws IOException {
+        assertThat(WarmUp.start(directory, false, Duration.ofMinutes(2), WarmUpSize.LARGE, 1)
+                        .getResult()
+                        .join())
+                .isEqualTo(622);
+    }
+
+    @Test
+    void isLargeOnlyWithEnoughHeapAndProcessors() {
+        assertThat(WarmUpSize.selectSize(1L << 30, 4)).isEqualTo(WarmUpSize.LARGE);
+        assertThat(WarmUpSize.selectSize(64L << 20, 32)).isEqualTo(WarmUpSize.SMALL);
+        assertThat(WarmUpSize.selectSize(512L << 20, 32)).isEqualTo(WarmUpSize.SMALL);
+        assertThat(WarmUpSize.selectSize(8L << 30, 2)).isEqualTo(WarmUpSize.SMALL);
+    }
+
+    @Test
     void endsAtItsTimeout() throws IOException {
-        WarmUp warmUp = WarmUp.start(directory, false, Duration.ofSeconds(3), 1_000_000);
+        WarmUp warmUp = WarmUp.start(directory, false, Duration.ofSeconds(3), WarmUpSize.LARGE, 1_000_000);
 
         assertThat(warmUp.getResult()).succeedsWithin(Duration.ofMinutes(1));
         assertThat(directory).isEmptyDirectory();
@@ -38,7 +54,8 @@ class WarmUpTest {
 
     @Test
     void endsWhenClosed() throws IOException {
-        WarmUp.start(directory, false, Duration.ofDays(1), 1_000_000).close();
+        WarmUp.start(directory, false, Duration.ofDays(1), WarmUpSize.LARGE, 1_000_000)
+                .close();
 
         assertThat(directory).isEmptyDirectory();
     }
