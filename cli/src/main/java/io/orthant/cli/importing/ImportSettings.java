@@ -5,6 +5,7 @@ import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.TableImportReader;
+import io.orthant.server.ingest.TableOperations;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -75,16 +76,27 @@ public record ImportSettings(
 
     /** Returns whether a source certainly has no removals. Adds commute, so such sources can load in any order. */
     boolean isAddOnly(Source source) {
+        return detectOperations(source) == TableOperations.ADDS;
+    }
+
+    /** Unlike the negation of {@link #isAddOnly}, this is false for an invalid source, whose upload reports the error. */
+    boolean mayRemoveUsers(Source source) {
+        return detectOperations(source) == TableOperations.ANY;
+    }
+
+    private TableOperations detectOperations(Source source) {
         if (!source.isRepeatable()) {
-            return false;
+            return TableOperations.ANY;
         }
         try (BufferedInputStream content = source.openContent(columns, byteCount -> {})) {
             ImportParameters parameters = chooseParameters(source, content);
-            boolean isTable = parameters.format() == ImportFormat.CSV || parameters.format() == ImportFormat.IDS;
-            return parameters.format() != ImportFormat.PARTS
-                    && (!isTable || TableImportReader.isAddOnly(content, parameters.tag() != null, columns));
+            return switch (parameters.format()) {
+                case CSV, IDS -> TableImportReader.detectOperations(content, parameters.tag() != null, columns);
+                case ROARING32, ROARING64, BUNDLE -> TableOperations.ADDS;
+                case PARTS -> TableOperations.ANY;
+            };
         } catch (IOException e) {
-            return false; // The upload reports the error.
+            return TableOperations.INVALID; // The upload reports the error.
         }
     }
 

@@ -12,9 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,18 +122,15 @@ final class SourceList implements Closeable {
             adder.addEntry(entry);
             sourcesByEntry.put(entry, List.copyOf(sources.subList(startIndex, sources.size())));
         }
-        // Several ambiguities can cover the same files.
-        Set<List<T>> checkedFiles = Collections.newSetFromMap(new IdentityHashMap<>());
         for (FileOrder.Ambiguity<T> ambiguity : ambiguities) {
-            if (checkedFiles.add(ambiguity.files())
-                    && dependsOnOrder(ambiguity.files().stream()
-                            .flatMap(entry -> Objects.requireNonNull(sourcesByEntry.get(entry)).stream())
-                            .toList())) {
+            if (dependsOnOrder(ambiguity.files().stream()
+                    .flatMap(entry -> Objects.requireNonNull(sourcesByEntry.get(entry)).stream())
+                    .toList())) {
                 throw new IllegalArgumentException("the names " + nameGetter.apply(ambiguity.first()) + " and "
                         + nameGetter.apply(ambiguity.second())
-                        + " sort differently as text and as numbers, and the rows"
-                        + " of an op column depend on the order of the files; give the numbers in the names one width,"
-                        + " or import the files one at a time; nothing was imported");
+                        + " do not determine an order, and the rows of an op column depend on the order of the files;"
+                        + " pass the files as arguments in their order, start their names with numbers of one width,"
+                        + " or import them one at a time; nothing was imported");
             }
         }
     }
@@ -147,7 +142,7 @@ final class SourceList implements Closeable {
                                 .distinct()
                                 .count()
                         == inputs.size();
-        return inputs.size() > 1 && !hasSeparateTags && !inputs.stream().allMatch(settings::isAddOnly);
+        return inputs.size() > 1 && !hasSeparateTags && inputs.parallelStream().anyMatch(settings::mayRemoveUsers);
     }
 
     /** Checks {@code absolutePaths}, because the argument may name a partition, a file in it or a link to these, instead of the table. */

@@ -7,10 +7,12 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -20,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileOrderTest {
     private static final int FILE_COUNT = 400;
@@ -132,6 +133,11 @@ class FileOrderTest {
                 "09h10.csv 010h0.csv",
                 "09d10x.csv 010d0x.csv",
                 "09add.csv 010rm.csv",
+                "x00602rm.csv x00addadd.csv",
+                "jun.csv jul.csv",
+                "snapshot.csv changes-1.csv",
+                "remove-1.csv add-2.csv",
+                "changes.csv.1 changes.csv",
                 "2027-1-9.csv 2027-01-10.csv"
             })
     void reportsNamesThatLeaveTheOrderOpen(String names) {
@@ -145,7 +151,6 @@ class FileOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "xa and x10 count as names in text order", withExceptions = AssertionError.class)
     void sortsOrReportsAHexadecimalCounterThatStartsAtALetter() {
         List<String> expected = List.of("xa.csv", "x10.csv");
         List<FileOrder.Ambiguity<String>> ambiguities = new ArrayList<>();
@@ -170,7 +175,6 @@ class FileOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void sortsOrReportsCountersWithSuffixesAndTimesWithoutSeconds() {
         assertThat(List.of(
                         List.of("0003add.csv", "0005rm.csv", "000arm.csv"),
@@ -183,6 +187,107 @@ class FileOrderTest {
                                     .equals(expected)
                             || !ambiguities.isEmpty();
                 });
+    }
+
+    /** Composes a stem, a counter or a time, and a suffix. The gaps between the values vary from 1 to thousands. */
+    @Test
+    void sortsOrReportsGeneratedCountersAndTimestamps() {
+        List<IntFunction<String>> fields = List.of(
+                Integer::toString,
+                Integer::toHexString,
+                "%06d"::formatted,
+                "%05x"::formatted,
+                "%X"::formatted,
+                index -> index / 24 + "h" + index % 24,
+                index -> index / 12 + "." + index % 12,
+                FileOrderTest::formatSeconds,
+                FileOrderTest::formatDateTime,
+                index -> formatDateTime(index)
+                        .replace(':', '-')
+                        .replace('T', '_')
+                        .replace("Z", ""),
+                index -> formatDateTime(index).replace(":", ""),
+                index -> formatDateTime(index).replaceAll("[-:TZ]", ""),
+                index -> formatDate("yyyy-M-d", index),
+                index -> formatDate("yyyy-MMM-dd", index),
+                index -> formatDate("dd.MM.yyyy", index),
+                index -> formatDate("M-d-yyyy", index),
+                index -> formatDate("ddMMyyyy", index),
+                index -> formatDate("ddMMMyyyy", index).toUpperCase(Locale.ROOT));
+        List<String> stems = List.of("", "x", "file", "log-", "changes_");
+        List<List<String>> suffixLists =
+                List.of(List.of(""), List.of("rm"), List.of("add", "rm"), List.of("_add", "_remove"));
+        Random random = new Random(1);
+        for (int round = 0; round < 30_000; round++) {
+            IntFunction<String> field = fields.get(round % fields.size());
+            String stem = stems.get(random.nextInt(stems.size()));
+            List<String> suffixes = suffixLists.get(random.nextInt(suffixLists.size()));
+            int maxGap = 1 << random.nextInt(12);
+            List<String> expected = IntStream.iterate(
+                            random.nextInt(1 << random.nextInt(13)), index -> index + 1 + random.nextInt(maxGap))
+                    .limit(random.nextInt(2, 6))
+                    .mapToObj(
+                            index -> stem + field.apply(index) + suffixes.get(random.nextInt(suffixes.size())) + ".csv")
+                    .toList();
+            List<FileOrder.Ambiguity<String>> ambiguities = new ArrayList<>();
+
+            List<String> sorted = FileOrder.sortByName(expected, name -> name, ambiguities::add);
+
+            if (ambiguities.isEmpty()) {
+                assertThat(sorted).as("round %d", round).isEqualTo(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "part-00009-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.snappy.parquet part-00010-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.snappy.parquet",
+                "000000_0 000000_0_copy_1 000000_0_copy_2 000001_0",
+                "city=Bern/0.csv city=Den%20Haag/0.csv city=Den/0.csv city=Zürich/0.csv city=__HIVE_DEFAULT_PARTITION__/0.csv",
+                "hour=2/0.csv hour=10/0.csv hour=__HIVE_DEFAULT_PARTITION__/0.csv",
+                "region=eu-west-1/0.csv region=us-east-1/0.csv region=us-east-2/0.csv region=us/0.csv",
+                "20270109_143017_00012_abcde_19c1d7e0-9b1a-4c55-8e21-0a1b2c3d4e5f 20270109_143017_00012_abcde_2f2c1d7e-0b1a-4c55-8e21-0a1b2c3d4e5f",
+                "export-000000000009.csv export-000000000010.csv",
+                "data_0_0_0.csv.gz data_0_2_0.csv.gz data_0_10_0.csv.gz data_1_0_0.csv.gz",
+                "0000_part_00 0000_part_01 0001_part_00",
+                "data_2.parquet data_10.parquet data_100.parquet",
+                "partition=2/t+2+0000000000.csv partition=2/t+2+0000001000.csv partition=10/t+10+0000000000.csv",
+                "2027-01-09--20/part-0-5 2027-01-09--20/part-0-120 2027-01-09--21/part-0-121",
+                "xay xaz xba",
+                "xyz xzaaa xzaab",
+                "x89 x9000",
+                "2027-01-09-2030.csv 2027-01-10-1945.csv 2027-02-01-2030.csv",
+                "2027-01-09T20:51:15Z.csv 2027-01-10T01:00:00Z.csv",
+                "30-01-2027.csv 31-01-2027.csv",
+                "0003add.csv 0005rm.csv 000arm.csv"
+            })
+    void sortsTheOutputOfCommonTools(String names) {
+        List<String> expected = List.of(names.split(" "));
+
+        assertThat(sortUnambiguously(expected.reversed())).isEqualTo(expected);
+    }
+
+    @Test
+    void sortsAllHexadecimalSuffixesOfSplit() {
+        List<String> expected =
+                IntStream.range(0, 4096).mapToObj("x%03x"::formatted).toList();
+
+        assertThat(sortUnambiguously(expected.reversed())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x10.csv xa.csv", "20-51-15.csv 20-51.csv"})
+    void findsArgumentsThatAShellPatternReverses(String names) {
+        List<Path> paths = Stream.of(names.split(" ")).map(Path::of).toList();
+
+        assertThat(FileOrder.findTextOrder(paths)).isNotNull();
+        assertThat(FileOrder.findTextOrder(paths.reversed())).isNull();
+    }
+
+    private static String formatDate(String pattern, int index) {
+        return DateTimeFormatter.ofPattern(pattern, Locale.ENGLISH)
+                .format(Instant.ofEpochSecond(1_799_524_740L + 86_400L * index).atOffset(ZoneOffset.UTC));
     }
 
     @Test

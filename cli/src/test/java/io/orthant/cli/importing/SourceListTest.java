@@ -53,6 +53,21 @@ class SourceListTest {
                 .hasSize(2);
     }
 
+    @Test
+    void acceptsUnorderedNamesAsArgumentsOrWithoutAnOpColumn() throws IOException {
+        List<Path> files = List.of(writeFile("log/snapshot.csv", ADDS), writeFile("log/changes.csv", REMOVALS));
+        writeFile("adds/europe.csv", ADDS);
+        writeFile("adds/invalid.csv", "user_id,user_id\n1,1\n");
+
+        assertThatThrownBy(() -> listFileNames(SETTINGS, directory.resolve("log")))
+                .hasMessageContaining("pass the files as arguments");
+        assertThat(listFileNames(SETTINGS, directory.resolve("adds"))).hasSize(2);
+        try (SourceList list = new SourceList(SETTINGS, _ -> {})) {
+            list.addPaths(files);
+            assertThat(list.getSources()).extracting(Source::file).isEqualTo(files);
+        }
+    }
+
     /** Moves a directory of the table away behind a link, and reaches a random level of the file's path through a chain of links. */
     @ParameterizedTest
     @CsvSource({

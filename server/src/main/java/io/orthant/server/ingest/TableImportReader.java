@@ -227,8 +227,8 @@ public final class TableImportReader {
         return new InvalidImportException(layout.describeRow(lineCount + 1) + ": " + cause);
     }
 
-    /** Reads the start of a table, and returns whether it is valid and has no op column, so that it only adds. */
-    public static boolean isAddOnly(InputStream input, boolean hasTagParameter, TableColumns columns)
+    /** Reads only the start of {@code input}. */
+    public static TableOperations detectOperations(InputStream input, boolean hasTagParameter, TableColumns columns)
             throws IOException {
         byte[] sample = input.readNBytes(SAMPLE_BYTES);
         List<TableLayout> layouts = new ArrayList<>();
@@ -239,7 +239,12 @@ public final class TableImportReader {
                 // A cluster of this ID type refuses the table.
             }
         }
-        return !layouts.isEmpty() && layouts.stream().allMatch(layout -> layout.opColumn() == TableLayout.ABSENT);
+        if (layouts.isEmpty()) {
+            return TableOperations.INVALID;
+        }
+        return layouts.stream().allMatch(layout -> layout.opColumn() == TableLayout.ABSENT)
+                ? TableOperations.ADDS
+                : TableOperations.ANY;
     }
 
     /** Returns whether a field of a comma-separated row needs quotes, also in order not to stand for a missing value or an integer. */
