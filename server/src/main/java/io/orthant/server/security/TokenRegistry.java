@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class TokenRegistry {
 
     /** By then a node that is cut off no longer takes its metadata for current, so it does not call the token invalid. */
     private static final Duration CREATION_STORE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Leaves a second for the commit before {@link #CREATION_STORE_TIMEOUT}. */
+    private static final Duration MIN_CREATION_TIMEOUT_WITH_SILENT_NODE = Duration.ofSeconds(4);
 
     private static final Duration REVOCATION_STORE_TIMEOUT = Duration.ofSeconds(3);
     private static final int TOKEN_BYTES = 32;
@@ -133,7 +137,9 @@ public final class TokenRegistry {
         String hash = hashToken(token);
         long startNanos = loop.getNanoTime();
         AtomicReference<@Nullable String> firstReadHash = new AtomicReference<>();
-        return admin.updateMetadata(key, () -> encodeCreation(key, hash, principal, firstReadHash), options)
+        Supplier<@Nullable String> newValue = () -> encodeCreation(key, hash, principal, firstReadHash);
+        return checkCreationTimeout(options, startNanos)
+                .thenCompose(remainingOptions -> admin.updateMetadata(key, newValue, remainingOptions))
                 .thenCompose(_ -> {
                     TokenTable table = getTable();
                     StoredToken stored = table.findToken(key);
@@ -141,9 +147,44 @@ public final class TokenRegistry {
                         throw createNameConflict(name);
                     }
                     table.listExpiredKeys().forEach(expiredKey -> deleteIfExpired(expiredKey, options.timeout()));
-                    return storeOnAllNodes(CREATION_STORE_TIMEOUT, startNanos, options.timeout());
-                })
-                .thenRun(() -> {});
+                    return storeCreation(name, getRemainingTimeout(options.timeout(), startNanos));
+                });
+    }
+
+    /** Fails before the name is taken if the timeout is too short for a silent node. Returns the options of the next step. */
+    private CompletableFuture<CommandOptions> checkCreationTimeout(CommandOptions options, long startNanos) {
+        if (options.timeout().compareTo(MIN_CREATION_TIMEOUT_WITH_SILENT_NODE) >= 0) {
+            return CompletableFuture.completedFuture(options);
+        }
+        return admin.storeMetadataOnAllNodes(options.timeout()).thenApply(pendingIds -> {
+            if (!pendingIds.isEmpty()) {
+                throw new OrthantException(
+                        ErrorCode.TIMEOUT,
+                        "nodes " + pendingIds + " did not answer, so this attempt created no token; while a node is"
+                                + " unreachable, timeout_ms must be at least "
+                                + MIN_CREATION_TIMEOUT_WITH_SILENT_NODE.toMillis());
+            }
+            return new CommandOptions(
+                    getRemainingTimeout(options.timeout(), startNanos), options.fencingToken(), options.isAbandoned());
+        });
+    }
+
+    /** Succeeds only once no node can call the token invalid. */
+    private CompletableFuture<Void> storeCreation(String name, Duration remainingTimeout) {
+        boolean isShortened = remainingTimeout.compareTo(CREATION_STORE_TIMEOUT) < 0;
+        return admin.storeMetadataOnAllNodes(isShortened ? remainingTimeout : CREATION_STORE_TIMEOUT)
+                .thenAccept(pendingIds -> {
+                    if (isShortened && !pendingIds.isEmpty()) {
+                        throw new OrthantException(
+                                ErrorCode.TIMEOUT,
+                                "nodes " + pendingIds + " did not store the token within timeout_ms, so it is not"
+                                        + " shown; revoke \"" + name + "\", and create it again with a longer timeout");
+                    }
+                });
+    }
+
+    private Duration getRemainingTimeout(Duration timeout, long startNanos) {
+        return Duration.ofNanos(Math.max(0, timeout.toNanos() - (loop.getNanoTime() - startNanos)));
     }
 
     public CompletableFuture<Void> addToken(
@@ -265,7 +306,7 @@ public final class TokenRegistry {
     private CompletableFuture<List<String>> storeOnAllNodes(
             Duration storeTimeout, long startNanos, Duration requestTimeout) {
         // The response must reach a client that gives up at requestTimeout.
-        Duration remaining = requestTimeout.minusNanos(loop.getNanoTime() - startNanos);
+        Duration remaining = getRemainingTimeout(requestTimeout, startNanos);
         return admin.storeMetadataOnAllNodes(
                 Duration.ofNanos(Math.clamp(remaining.toNanos() / 4 * 3, 0, storeTimeout.toNanos())));
     }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations that race with other changes, or that some of five nodes miss. */
 class TokenScenarioTest {
@@ -94,17 +93,41 @@ class TokenScenarioTest {
         assertThat(tokens.findPrincipal("newer-secret")).isNotNull();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void cutOffNodeDoesNotCallATokenInvalidWhoseCreationHadAShortTimeout() {
+    @ParameterizedTest
+    @ValueSource(longs = {200, 1000, 2500, 3900})
+    void creationWithAShortTimeoutCreatesNothingWhileANodeIsCutOff(long timeoutMillis) {
+        Duration timeout = Duration.ofMillis(timeoutMillis);
+        simulation.awaitResult(addToken(controller, "early", "early-secret", timeout));
         simulation.getNetwork().isolateNode(target.getNodeId());
 
-        simulation.awaitResult(controller
-                .findCore()
-                .getTokens()
-                .addToken("newer", "newer-secret", List.of(Role.EXPORT), null, Duration.ofSeconds(1)));
+        checkTimesOut(addToken(controller, "newer", "newer-secret", timeout), timeout, "created no token");
 
-        checkIsNeverKnownInvalid(target.findCore().getTokens(), "newer-secret");
+        simulation.awaitResult(addToken(controller, "newer", "newest-secret", Duration.ofSeconds(4)));
+        checkIsNeverKnownInvalid(target.findCore().getTokens(), "newest-secret");
+    }
+
+    @Test
+    void creationWithAShortTimeoutFailsIfANodeIsCutOffMeanwhile() {
+        Duration timeout = Duration.ofSeconds(1);
+        simulation.getNetwork().setObserver((_, _, _, message, _) -> {
+            if (message instanceof AdminRequest request && request.command() instanceof CompareAndSetMetadata) {
+                simulation.getNetwork().isolateNode(target.getNodeId());
+            }
+        });
+
+        checkTimesOut(addToken(minority.getLast(), "newer", "newer-secret", timeout), timeout, "revoke \"newer\"");
+
+        assertThat(target.findCore().getTokens().isKnownInvalid("newer-secret")).isTrue();
+        revokeToken("newer");
+        simulation.awaitResult(addToken(controller, "newer", "newest-secret"));
+    }
+
+    private void checkTimesOut(CompletableFuture<Void> creation, Duration timeout, String expectedDetail) {
+        simulation.runFor(timeout.plusMillis(10));
+        assertThat(creation).isCompletedExceptionally();
+        OrthantException error = OrthantException.from(creation.exceptionNow());
+        assertThat(error.getCode()).isEqualTo(ErrorCode.TIMEOUT);
+        assertThat(error.getDetail()).contains(target.getNodeId(), expectedDetail);
     }
 
     @Test
@@ -414,7 +437,11 @@ class TokenScenarioTest {
     }
 
     private static CompletableFuture<Void> addToken(SimulatedNode node, String name, String token) {
-        return node.findCore().getTokens().addToken(name, token, List.of(Role.EXPORT), null, TIMEOUT);
+        return addToken(node, name, token, TIMEOUT);
+    }
+
+    private static CompletableFuture<Void> addToken(SimulatedNode node, String name, String token, Duration timeout) {
+        return node.findCore().getTokens().addToken(name, token, List.of(Role.EXPORT), null, timeout);
     }
 
     private List<String> revokeToken(String name) {
