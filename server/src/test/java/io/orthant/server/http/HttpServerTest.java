@@ -45,6 +45,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -306,6 +307,28 @@ class HttpServerTest {
         } finally {
             List.of(slow, small, refused).forEach(EmbeddedChannel::finishAndReleaseAll);
         }
+    }
+
+    @Test
+    void smallStalledBodyIsEvictedOnlyForARequestThatIsOtherwiseAlone() throws Exception {
+        String request = formatPost("/echo", "", " ".repeat(BUDGET_BYTES / 32));
+        EmbeddedChannel stalled = openChannel(budget, request.substring(0, request.length() - 1));
+        Thread.sleep(2_100);
+
+        List<String> responses = new ArrayList<>();
+        for (int bodyBytes : List.of(BUDGET_BYTES / 2, BUDGET_BYTES)) {
+            EmbeddedChannel channel = openChannel(budget, formatPost("/echo", "", " ".repeat(bodyBytes)));
+            channel.runPendingTasks();
+            stalled.runPendingTasks();
+            responses.add(readOutbound(channel));
+            responses.add(readOutbound(stalled));
+            channel.finishAndReleaseAll();
+        }
+
+        stalled.finishAndReleaseAll();
+        assertThat(responses)
+                .map(response -> response.lines().findFirst().orElse(""))
+                .containsExactly("HTTP/1.1 200 OK", "", "HTTP/1.1 200 OK", "HTTP/1.1 429 Too Many Requests");
     }
 
     @Test

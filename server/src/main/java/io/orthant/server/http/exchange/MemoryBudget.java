@@ -52,8 +52,11 @@ public final class MemoryBudget {
         arrivingBodies.remove(body);
     }
 
-    /** Evicts the largest stalled body, and returns false if the stalled bodies are within their share. */
-    boolean evictStalledBody() {
+    /**
+     * Evicts the largest stalled body for a request that has reserved {@code heldBytes}. Returns false if the stalled bodies
+     * are within their share, unless the request would be alone without them.
+     */
+    boolean evictStalledBody(long heldBytes) {
         // The capacities are copied, since they may change during the sort.
         List<Map.Entry<BodyBuffer, Integer>> capacities = arrivingBodies.stream()
                 .filter(BodyBuffer::isStalled)
@@ -61,7 +64,7 @@ public final class MemoryBudget {
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .toList();
         long stalledBytes = capacities.stream().mapToLong(Map.Entry::getValue).sum();
-        return stalledBytes > limitBytes / STALLED_SHARE_DIVISOR
+        return (stalledBytes > limitBytes / STALLED_SHARE_DIVISOR || getReservedBytes() <= heldBytes + stalledBytes)
                 && capacities.stream().anyMatch(entry -> entry.getKey().evictIfStalled());
     }
 

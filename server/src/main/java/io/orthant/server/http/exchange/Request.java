@@ -106,11 +106,15 @@ public final class Request {
                 return;
             } catch (OrthantException overloaded) {
                 // An eviction takes the monitor of the evicted request, so an arriving body must not hold its own here.
-                if (!budget.evictStalledBody()) {
+                if (!budget.evictStalledBody(getReservedBytes())) {
                     throw overloaded;
                 }
             }
         }
+    }
+
+    private synchronized long getReservedBytes() {
+        return reservedBytes;
     }
 
     private synchronized void reserveNeededBytes() {
