@@ -403,6 +403,7 @@ paths:
                   sequence: { $ref: "#/components/schemas/Size" }
                   value: { type: string }
                   tag_prefix: { type: string, description: That of the token; each prefix has its own cursors. }
+                  recovery_epoch: { type: integer, format: int64, description: Rises whenever the first range continues from copied disks or after an accepted loss. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/ranges:

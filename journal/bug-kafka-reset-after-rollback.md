@@ -9,10 +9,5 @@ so it has the same sequence, and the ranges that have the request ignore the who
 
 **Fix.** Every reset sends them. `KafkaIngestTest.resetAfterARollbackStopsAtARequestThatWasInFlight` failed without it. It costs eight small requests after a reset.
 
-**Still open.** Each has a test in `KafkaIngestTest` that is expected to fail.
-
-| Case | Why it is not fixed |
-|---|---|
-| No probe reaches a range that has the late request | Each record would have to go alone up to an offset that the reset has erased |
-| The last commit is a reset, or of 69a9d54 or another tag prefix | The cluster and the commit look as they do after a deliberate skip, an upgrade or a change of the token. Refusing would break those |
-| The first range stayed current | The cursor lives there. A check needs the producer's sequence in every range, which neither the cursor nor the API has |
+**Left open then.** A late request in a range that no probe reaches, a last commit that is a reset or of 69a9d54 or another tag prefix, and a loss that spares the first range.
+See [the recovery epoch](bug-kafka-unchecked-recovery.md).

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestLastOffsets the last record of each request that may have been sent but is not acknowledged
  * @param groupId the group that made the commit; an operator can copy a commit to another group, with its metadata
  * @param cursorSequence that of a stored cursor from which the group has read without a skip to the offset, or 0
+ * @param recovery as the cluster last reported it before the commit
  */
 record CommitMetadata(
         @Nullable String clusterId,
@@ -26,7 +27,8 @@ record CommitMetadata(
         @Nullable String tagPrefix,
         List<Long> requestLastOffsets,
         @Nullable String groupId,
-        long cursorSequence) {
+        long cursorSequence,
+        @Nullable RecoveryState recovery) {
     private static final String CLUSTER_KEY = "orthant-cluster";
     private static final String TOPIC_KEY = "topic";
     private static final String KAFKA_CLUSTER_KEY = "kafka-cluster";
@@ -34,6 +36,7 @@ record CommitMetadata(
     private static final String REQUESTS_KEY = "requests";
     private static final String GROUP_KEY = "group";
     private static final String CURSOR_KEY = "cursor";
+    private static final String RECOVERY_EPOCH_KEY = "recovery-epoch";
 
     static CommitMetadata parseText(String text) {
         Map<String, String> values = new HashMap<>();
@@ -47,6 +50,7 @@ record CommitMetadata(
                 .filter(offset -> !offset.isEmpty())
                 .map(Long::valueOf)
                 .toList();
+        String recoveryEpoch = values.get(RECOVERY_EPOCH_KEY);
         return new CommitMetadata(
                 values.get(CLUSTER_KEY),
                 values.get(TOPIC_KEY),
@@ -54,7 +58,8 @@ record CommitMetadata(
                 decodeValue(values.get(TAG_PREFIX_KEY)),
                 offsets,
                 decodeValue(values.get(GROUP_KEY)),
-                Long.parseLong(values.getOrDefault(CURSOR_KEY, "0")));
+                Long.parseLong(values.getOrDefault(CURSOR_KEY, "0")),
+                recoveryEpoch == null ? null : new RecoveryState(Long.parseLong(recoveryEpoch)));
     }
 
     /** Returns 0 unless the commit describes the cursor of this group and tag prefix. */
@@ -74,7 +79,8 @@ record CommitMetadata(
         return CLUSTER_KEY + "=" + clusterId + " " + TOPIC_KEY + "=" + topicId + " " + KAFKA_CLUSTER_KEY + "="
                 + kafkaClusterId + " " + TAG_PREFIX_KEY + "="
                 + encodeValue(tagPrefix) + " " + GROUP_KEY + "=" + encodeValue(groupId) + " " + CURSOR_KEY + "="
-                + cursorSequence + " " + REQUESTS_KEY
+                + cursorSequence + " " + RECOVERY_EPOCH_KEY + "="
+                + Objects.requireNonNull(recovery).epoch() + " " + REQUESTS_KEY
                 + "="
                 + String.join(
                         ",", requestLastOffsets.stream().map(String::valueOf).toList());

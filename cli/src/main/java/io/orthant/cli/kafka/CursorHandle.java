@@ -40,7 +40,10 @@ final class CursorHandle {
             requireSequence(response, storedSequence);
             storedSequence = response.sequence();
             call = null;
-            isSuperseded = expected != null && !expected.equals(response);
+            isSuperseded = expected != null
+                    && (expected.sequence() != response.sequence()
+                            || !expected.value().equals(response.value())
+                            || !Objects.equals(expected.tagPrefix(), response.tagPrefix()));
             expected = response;
             cursor = PartitionCursor.parseText(response.value());
         }
@@ -87,13 +90,24 @@ final class CursorHandle {
         return Objects.requireNonNullElse(Objects.requireNonNull(expected).tagPrefix(), "");
     }
 
+    /** Requires that the first read has ended. */
+    RecoveryState getRecoveryState() {
+        return new RecoveryState(Objects.requireNonNull(expected).recoveryEpoch());
+    }
+
+    /** Returns whether the cluster may have returned to an older state since it reported {@code earlier}. */
+    boolean hasRecoveredSince(@Nullable RecoveryState earlier) {
+        return earlier != null && earlier.epoch() != getRecoveryState().epoch();
+    }
+
     void startRead() {
         startCall(0, "");
     }
 
     void startWrite(PartitionCursor next) {
         CursorResponse current = Objects.requireNonNull(expected);
-        expected = new CursorResponse(current.sequence() + 1, next.formatText(), current.tagPrefix());
+        expected = new CursorResponse(
+                current.sequence() + 1, next.formatText(), current.tagPrefix(), current.recoveryEpoch());
         startCall(expected.sequence(), expected.value());
     }
 

@@ -506,13 +506,15 @@ public final class KafkaIngest {
             String tagPrefix = load.handle().getTagPrefix();
             verifiedConnectionCounts.put(partition, closedConnectionCount.metricValue());
             PartitionCursor cursor = load.handle().getCursor();
+            boolean hasRecovered = cursor != null && load.handle().hasRecoveredSince(cursor.recovery());
             pendingStarts.put(
                     partition,
                     new PendingStart(
                             load.handle(),
                             createLogQuery(
                                     partition,
-                                    () -> resolver.resolveStart(partition, load.commit(), cursor, tagPrefix)),
+                                    () -> resolver.resolveStart(
+                                            partition, load.commit(), cursor, tagPrefix, hasRecovered)),
                             System.nanoTime() + LOAD_TIMEOUT.toNanos()));
         });
         loads.clear();

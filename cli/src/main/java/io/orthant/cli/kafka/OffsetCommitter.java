@@ -118,7 +118,8 @@ final class OffsetCommitter {
                         writer.getTagPrefix(),
                         writer.listRequestLastOffsets(),
                         groupId,
-                        writer.getCursorSequence());
+                        writer.getCursorSequence(),
+                        writer.getRecoveryState());
                 offsets.put(
                         partition,
                         new OffsetAndMetadata(position.offset(), position.leaderEpoch(), metadata.formatText()));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRecord the last one before {@code offset}, if known; a restored Kafka reuses leader epochs, but not this
  * @param readSpan what else is known of the records before {@code offset}
  * @param orderedPartitionCount the partition count whose {@link GrowthBarriers} the group has passed, or 0
+ * @param recovery null in a cursor that is not stored
  */
 record PartitionCursor(
         long firstOffset,
@@ -28,7 +29,8 @@ record PartitionCursor(
         @Nullable Claim claim,
         @Nullable RecordFingerprint lastRecord,
         @Nullable ReadSpan readSpan,
-        int orderedPartitionCount) {
+        int orderedPartitionCount,
+        @Nullable RecoveryState recovery) {
     /** @param checksum of the offsets and values of the request's records */
     record Claim(long lastOffset, long checksum, long wallClockMillis) {}
 

@@ -241,7 +241,8 @@ final class PartitionWriter {
                 null,
                 lastReadRecord,
                 new ReadSpan(spanStartOffset, maxReadTimestamp),
-                orderedPartitionCount);
+                orderedPartitionCount,
+                null);
     }
 
     int getOrderedPartitionCount() {
@@ -254,6 +255,10 @@ final class PartitionWriter {
 
     String getTagPrefix() {
         return handle.getTagPrefix();
+    }
+
+    RecoveryState getRecoveryState() {
+        return handle.getRecoveryState();
     }
 
     /** Returns 0 while the stored cursor lacks a skip, such as a reset, that only the commit records. */
@@ -332,7 +337,8 @@ final class PartitionWriter {
                 claim,
                 lastAcknowledgedRecord,
                 new ReadSpan(spanStartOffset, maxReadTimestamp),
-                orderedPartitionCount);
+                orderedPartitionCount,
+                getRecoveryState());
     }
 
     private void startRequest(Request request) {

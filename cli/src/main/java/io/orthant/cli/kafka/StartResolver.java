@@ -68,15 +68,39 @@ final class StartResolver {
             cluster.requireSameCluster(metadata.clusterId());
             requireSameProducer(partition, metadata, handle.getTagPrefix());
             handle.requireSequence(metadata.getCursorSequence(settings.groupId(), handle.getTagPrefix()));
+            requireNoUncheckedRecovery(partition, metadata, handle);
         }
     }
 
-    /** Requires {@link #checkCommit}. It blocks while {@code partition} is unavailable, and any thread may call it. */
+    /** Only a commit with the cursor's sequence can show that a recovery has lost nothing. */
+    private void requireNoUncheckedRecovery(TopicPartition partition, CommitMetadata metadata, CursorHandle handle) {
+        PartitionCursor cursor = handle.getCursor();
+        boolean hasRecovered = (cursor != null && handle.hasRecoveredSince(cursor.recovery()))
+                || (settings.groupId().equals(metadata.groupId()) && handle.hasRecoveredSince(metadata.recovery()));
+        if (hasRecovered && metadata.getCursorSequence(settings.groupId(), handle.getTagPrefix()) == 0) {
+            throw createRecoveryError(
+                    partition, "the group's offset was reset, has expired, or is of another release or tag prefix");
+        }
+    }
+
+    private KafkaException createRecoveryError(TopicPartition partition, String reason) {
+        return new KafkaException("the cluster has started from copied disks or with --accept-data-loss, so it may have"
+                + " returned to an older state. Group " + settings.groupId() + " cannot check that in " + partition
+                + ", because " + reason + "; use a new --group that starts, in each partition, no later than this"
+                + " group's offset at the time of that state");
+    }
+
+    /**
+     * Requires {@link #checkCommit}. It blocks while {@code partition} is unavailable, and any thread may call it.
+     *
+     * @param hasRecovered whether the cluster's recovery epoch has changed since {@code cursor} was written
+     */
     Start resolveStart(
             TopicPartition partition,
             @Nullable OffsetAndMetadata commit,
             @Nullable PartitionCursor cursor,
-            String tagPrefix) {
+            String tagPrefix,
+            boolean hasRecovered) {
         CommitMetadata metadata = CommitMetadata.parseText(commit == null ? "" : commit.metadata());
         if (commit == null || !belongsToTopic(partition, metadata)) {
             long offset = findStartOffset(partition, cursor);
@@ -95,7 +119,8 @@ final class StartResolver {
         boolean isDerivedFromCursor = metadata.getCursorSequence(settings.groupId(), tagPrefix) > 0;
         if (cursor == null
                 || (commit.offset() > cursor.offset()
-                        && !(isDerivedFromCursor && canRepeatRecords(partition, cursor, commit.offset())))) {
+                        && !(isDerivedFromCursor
+                                && canRepeatRecords(partition, cursor, commit.offset(), hasRecovered)))) {
             long firstOffset = isSetByOperator ? commit.offset() : cursor == null ? 0 : cursor.firstOffset();
             return startAhead(partition, commit, firstOffset, metadata.requestLastOffsets(), cursor, isSetByOperator);
         }
@@ -117,14 +142,21 @@ final class StartResolver {
     }
 
     /** Returns whether the acknowledged records from {@code cursor} to {@code committedOffset} exist, and would count as duplicates. */
-    private boolean canRepeatRecords(TopicPartition partition, PartitionCursor cursor, long committedOffset) {
+    private boolean canRepeatRecords(
+            TopicPartition partition, PartitionCursor cursor, long committedOffset, boolean hasRecovered) {
         PartitionCursor.Claim claim = cursor.claim();
         boolean canRepeat = (claim == null || !PartitionWriter.isClaimExpired(claim))
                 && fetchOffsetInfo(partition, OffsetSpec.earliest()).offset() <= cursor.offset();
         if (!canRepeat && claim != null) {
+            if (hasRecovered) {
+                throw createRecoveryError(
+                        partition,
+                        "the acknowledged request from offset " + cursor.offset() + " to " + claim.lastOffset()
+                                + " is deleted or too old to repeat, so its updates may be missing");
+            }
             LOGGER.warn(
                     "{}: continuing at the group's offset {}, because the acknowledged request from offset {} is deleted or"
-                            + " too old to repeat; a cluster that has since returned to a copy of its disks may lack it",
+                            + " too old to repeat",
                     partition,
                     committedOffset,
                     cursor.offset());
@@ -202,7 +234,8 @@ final class StartResolver {
                         null,
                         lastRecord,
                         span,
-                        cursor == null ? 0 : cursor.orderedPartitionCount()),
+                        cursor == null ? 0 : cursor.orderedPartitionCount(),
+                        null),
                 List.copyOf(lastOffsets.tailSet(position.offset())),
                 isSetByOperator,
                 position.offset());

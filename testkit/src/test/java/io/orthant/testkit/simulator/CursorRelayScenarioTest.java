@@ -25,8 +25,11 @@ class CursorRelayScenarioTest {
 
         for (int sequence = 1; sequence <= 5; sequence++) {
             Cursor proposal = new Cursor(sequence, "offset " + sequence);
-            assertThat(simulation.awaitResult(
-                            entry.findCore().getWrites().proposeCursor("consumer", proposal, Duration.ofSeconds(1))))
+            assertThat(simulation
+                            .awaitResult(entry.findCore()
+                                    .getWrites()
+                                    .proposeCursor("consumer", proposal, Duration.ofSeconds(1)))
+                            .cursor())
                     .isEqualTo(proposal);
             simulation.runFor(Duration.ofSeconds(10));
         }

@@ -36,6 +36,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.MemberToRemove;
@@ -547,7 +548,7 @@ class KafkaIngestTest {
         broker.produceAdds("reverted", 0, 2);
 
         assertThatThrownBy(() -> ingestToEnd("reverted", null, (updates, producerId, sequence) -> {
-                    restoreCursor(producerId, new CursorResponse(0, "", null));
+                    restoreCursor(producerId, new CursorResponse(0, "", null, 0));
                     return client.updateAsync(updates, producerId, sequence);
                 }))
                 .hasMessageContaining("older state");
@@ -600,14 +601,13 @@ class KafkaIngestTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rollbackToAClaimIsDetectedAlthoughItsRecordsAreDeleted() throws Exception {
         String topic = "purged_lost_claim";
         commitPastClaim(topic, (_, _, _) -> CompletableFuture.completedFuture(2L));
         broker.produceAdds(topic, 2, 3);
         broker.deleteRecordsBefore(topic, 2);
 
-        checkStopsOrHasUsers(topic, 3);
+        checkStopsAfterRecovery(topic);
     }
 
     @Test
@@ -618,7 +618,7 @@ class KafkaIngestTest {
                 client.proposeCursorAsync(getProducerId(topic), 0, "").join();
         String expiredValue = cursor.value().replaceFirst("(\"wall_clock_millis\":)\\d+", "$11");
         assertThat(expiredValue).contains("\"wall_clock_millis\":1}");
-        restoreCursor(getProducerId(topic), new CursorResponse(cursor.sequence(), expiredValue, null));
+        restoreCursor(getProducerId(topic), new CursorResponse(cursor.sequence(), expiredValue, null, 0));
         broker.produceAdds(topic, 2, 3);
 
         ingestToEnd(topic, null, client::updateAsync);
@@ -682,19 +682,16 @@ class KafkaIngestTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rollbackIsDetectedAfterAReset() throws Exception {
         checkRollbackIsDetected("rollback_reset", "");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rollbackIsDetectedAfterALegacyCommit() throws Exception {
         checkRollbackIsDetected("rollback_legacy", "orthant-cluster=first");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rollbackIsDetectedAfterACommitOfAnotherTagPrefix() throws Exception {
         checkRollbackIsDetected(
                 "rollback_prefix", "orthant-cluster=first tag-prefix=other group=rollback_prefix cursor=9");
@@ -705,7 +702,84 @@ class KafkaIngestTest {
         restoreCursor(getProducerId(topic), copy);
         setCommit(topic, new OffsetAndMetadata(4, metadata));
 
+        checkStopsAfterRecovery(topic);
+    }
+
+    @Test
+    void rollbackIsDetectedByATagPrefixWithoutACursor() throws Exception {
+        String topic = "rollback_new_prefix";
+        ingestAndLoseRecords(topic, 2);
+        KafkaIngest.CursorStore prefixedStore =
+                (producerId, sequence, value) -> client.proposeCursorAsync("prefixed/" + producerId, sequence, value)
+                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:", 1));
+
+        assertThatThrownBy(
+                        () -> ingestToEnd(createSettings(topic, new Properties()), client::updateAsync, prefixedStore))
+                .hasMessageContainingAll("older state", "new --group");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rollbackIsDetectedAfterAResetIfTheCopyHasNoCursor() throws Exception {
+        String topic = "rollback_no_cursor";
+        ingestAndLoseRecords(topic, 2);
+        restoreCursor(getProducerId(topic), new CursorResponse(0, "", null, 0));
+        setCommit(topic, new OffsetAndMetadata(4));
+
+        checkStopsAfterRecovery(topic);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rollbackInPlaceIsDetectedAfterAReset() throws Exception {
+        String topic = "rollback_in_place";
+        CursorResponse copy = ingestAndLoseRecords(topic, 2);
+        restoreCursor(getProducerId(topic), copy);
+        setCommit(topic, new OffsetAndMetadata(4));
+
         checkStopsOrHasUsers(topic, 4);
+    }
+
+    @Test
+    void recoveryWithoutALossStopsNeitherTheGroupNorALaterReset() throws Exception {
+        String topic = "lossless_recovery";
+        KafkaIngest.Settings settings = createSettings(topic, new Properties());
+        // The cluster has the claim but not the request, as a copy that was made between the two.
+        commitPastClaim(topic, (_, _, _) -> CompletableFuture.completedFuture(2L));
+        ingestToEnd(settings, client::updateAsync, createRecoveredStore(() -> 1));
+        // An idle run also stores the epoch.
+        ingestToEnd(settings, client::updateAsync, createRecoveredStore(() -> 2));
+        broker.produceAdds(topic, 2, 4);
+        setCommit(topic, new OffsetAndMetadata(3));
+        AtomicLong epoch = new AtomicLong(2);
+
+        ingestToEnd(
+                settings,
+                (updates, producerId, sequence) -> {
+                    epoch.set(3);
+                    return client.updateAsync(updates, producerId, sequence);
+                },
+                createRecoveredStore(epoch::get));
+
+        assertThat(listUsers(topic)).containsExactly(0, 1, 3);
+    }
+
+    /** Runs twice, because a stopped consumer must not store the new epoch. */
+    private static void checkStopsAfterRecovery(String topic) {
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> ingestToEnd(
+                            createSettings(topic, new Properties()),
+                            client::updateAsync,
+                            createRecoveredStore(() -> 1)))
+                    .hasMessageContainingAll("older state", "new --group");
+        }
+    }
+
+    /** Reports {@code recoveryEpoch}, as a cluster does that has started from copied disks; see CursorRecoveryScenarioTest. */
+    private static KafkaIngest.CursorStore createRecoveredStore(LongSupplier recoveryEpoch) {
+        return (producerId, sequence, value) -> client.proposeCursorAsync(producerId, sequence, value)
+                .thenApply(cursor ->
+                        new CursorResponse(cursor.sequence(), cursor.value(), null, recoveryEpoch.getAsLong()));
     }
 
     @Test
@@ -729,7 +803,6 @@ class KafkaIngestTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void resetAfterARollbackSkipsNothingInARangeThatNoProbeReaches() throws Exception {
         String topic = "unprobed_range";
         CursorResponse copy = ingestAndLoseRecords(topic, 10);
@@ -737,7 +810,7 @@ class KafkaIngestTest {
         broker.flushRecords();
         resetAfterLateRequest(topic, copy, 65_537);
 
-        checkStopsOrHasUsers(topic, 14);
+        checkStopsAfterRecovery(topic);
     }
 
     /** Applies two records and then {@code lostRecordCount} without an effect, as after a rollback. Returns the cursor between them. */
@@ -891,7 +964,7 @@ class KafkaIngestTest {
         KafkaIngest.Settings settings = createSettings("scoped", new Properties());
         KafkaIngest.CursorStore prefixedStore =
                 (producerId, sequence, value) -> client.proposeCursorAsync("prefixed/" + producerId, sequence, value)
-                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:"));
+                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:", 0));
         assertThatThrownBy(() -> ingestToEnd(settings, CRASHING_SENDER, prefixedStore))
                 .hasMessageContaining("crash");
         assertThatThrownBy(() -> ingestToEnd("scoped", null, client::updateAsync))
@@ -1560,7 +1633,7 @@ class KafkaIngestTest {
         assertThat(stored.sequence()).isEqualTo(1);
         assertThat(responses).map(CompletableFuture::join).containsOnly(stored);
         assertThat(client.proposeCursorAsync("contended", 3, "early").join()).isEqualTo(stored);
-        assertThat(client.proposeCursorAsync("contended", 2, "").join()).isEqualTo(new CursorResponse(0, "", null));
+        assertThat(client.proposeCursorAsync("contended", 2, "").join()).isEqualTo(new CursorResponse(0, "", null, 0));
     }
 
     /** Leaves partition 1 without an owner, as the first round of an incremental rebalance does. */

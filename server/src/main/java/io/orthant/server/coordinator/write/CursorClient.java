@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CursorClient {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private record Call(CursorRequest request, long deadlineNanos, CompletableFuture<Cursor> result) {}
+    private record Call(CursorRequest request, long deadlineNanos, CompletableFuture<CursorResult> result) {}
 
     private final Environment environment;
     private final Transport transport;
@@ -44,8 +45,8 @@ final class CursorClient {
     }
 
     /** Any thread may call it. */
-    CompletableFuture<Cursor> proposeCursor(String producerId, Cursor proposal, Duration timeout) {
-        CompletableFuture<Cursor> result = new CompletableFuture<>();
+    CompletableFuture<CursorResult> proposeCursor(String producerId, Cursor proposal, Duration timeout) {
+        CompletableFuture<CursorResult> result = new CompletableFuture<>();
         long deadlineNanos = environment.loop().getNanoTime() + timeout.toNanos();
         environment.loop().execute(() -> {
             long requestId = environment.random().nextLong();
@@ -107,7 +108,7 @@ final class CursorClient {
                             "the cluster stores " + CursorService.MAX_CURSOR_COUNT
                                     + " cursors, which is the limit; delete those of unused producers"));
         } else {
-            call.result().complete(cursor);
+            call.result().complete(new CursorResult(cursor, Objects.requireNonNullElse(reply.recoveryEpoch(), 0L)));
         }
     }
 }

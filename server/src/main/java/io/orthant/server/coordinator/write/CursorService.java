@@ -9,6 +9,7 @@ import io.orthant.server.replica.LocalReplicas;
 import io.orthant.server.replica.Operation;
 import io.orthant.server.replica.Outcome;
 import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.ReconciliationKeys;
 import io.orthant.server.replica.Write;
 import io.orthant.server.transport.Transport;
 import java.util.HashSet;
@@ -104,9 +105,18 @@ final class CursorService {
             @Nullable Cursor cursor,
             boolean exceedsLimit) {
         String leaderNodeId = replica == null ? null : replica.getLeaderNodeId();
+        Long recoveryEpoch = replica == null || cursor == null
+                ? null
+                : ReconciliationKeys.readOperationId(replica.getView().metadata());
         transport.send(
                 nodeId,
                 Transport.Lane.INTERACTIVE,
-                new CursorReply(request.requestId(), cursor, exceedsLimit, leaderNodeId, request.originNodeId()));
+                new CursorReply(
+                        request.requestId(),
+                        cursor,
+                        exceedsLimit,
+                        leaderNodeId,
+                        request.originNodeId(),
+                        recoveryEpoch));
     }
 }

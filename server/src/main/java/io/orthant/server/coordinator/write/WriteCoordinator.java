@@ -88,7 +88,7 @@ public final class WriteCoordinator {
     }
 
     /** Stores {@code proposal} if its sequence follows that of the producer's cursor, and returns the cursor that is then stored. */
-    public CompletableFuture<Cursor> proposeCursor(String producerId, Cursor proposal, Duration timeout) {
+    public CompletableFuture<CursorResult> proposeCursor(String producerId, Cursor proposal, Duration timeout) {
         return cursorClient.proposeCursor(producerId, proposal, timeout);
     }
 

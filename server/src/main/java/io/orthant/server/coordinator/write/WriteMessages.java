@@ -74,13 +74,15 @@ public final class WriteMessages {
     /**
      * @param cursor the stored cursor, or null if the request must be repeated
      * @param originNodeId that of the request
+     * @param recoveryEpoch see {@link CursorResult}; null without a cursor
      */
     public record CursorReply(
             long requestId,
             @Nullable Cursor cursor,
             boolean exceedsLimit,
             @Nullable String leaderNodeId,
-            @OptionalField(1) @Nullable String originNodeId) {}
+            @OptionalField(1) @Nullable String originNodeId,
+            @OptionalField(2) @Nullable Long recoveryEpoch) {}
 
     /** What a replica on the sending node knows of its range. */
     public record ReplicaReport(

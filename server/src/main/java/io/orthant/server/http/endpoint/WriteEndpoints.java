@@ -156,7 +156,8 @@ public final class WriteEndpoints {
                         Objects.requireNonNull(options.producerId()),
                         new Cursor(options.sequence(), value),
                         options.timeout())
-                .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), tagPrefix));
+                .thenApply(result -> new CursorResponse(
+                        result.cursor().sequence(), result.cursor().value(), tagPrefix, result.recoveryEpoch()));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {

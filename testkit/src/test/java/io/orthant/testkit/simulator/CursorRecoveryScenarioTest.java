@@ -1,0 +1,62 @@
+package io.orthant.testkit.simulator;
+
+import static io.orthant.testkit.simulator.Scenario.RIGHT_RANGE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.server.coordinator.write.CursorResult;
+import io.orthant.server.replica.Cursors.Cursor;
+import io.orthant.server.simulated.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cursor's reader learns of each recovery that may have lost writes, and of nothing else. */
+class CursorRecoveryScenarioTest {
+    private final Scenario scenario = new Scenario();
+
+    @Test
+    void epochRisesAtEachStartFromCopiedDisks() {
+        for (int copyIndex = 0; copyIndex < 2; copyIndex++) {
+            long earlierEpoch = readCursor().recoveryEpoch();
+            for (SimulatedNode node : scenario.cluster.getNodes()) {
+                node.getMachine().cutPower();
+                SimulatedDisk disk = node.getMachine().getDisk();
+                disk.restoreImage(disk.copyImage(), false);
+            }
+            startNodes();
+
+            assertThat(readCursor().recoveryEpoch()).isGreaterThan(earlierEpoch);
+        }
+    }
+
+    @Test
+    void splitsMovesPowerLossesAndOneEmptyDiskAreNoRecovery() {
+        CursorResult earlier = readCursor();
+
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(0, List.of("n2", "n3", "n4"));
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+        startNodes();
+        eraseDisk("n2");
+        startNodes();
+
+        assertThat(readCursor()).isEqualTo(earlier);
+    }
+
+    private void eraseDisk(String nodeId) {
+        scenario.getNode(nodeId).getMachine().killProcess();
+        scenario.getNode(nodeId).getMachine().getDisk().deleteAllFiles();
+    }
+
+    private void startNodes() {
+        scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        scenario.cluster.waitUntilRecovered();
+        scenario.runForMillis(3000);
+    }
+
+    private CursorResult readCursor() {
+        return scenario.simulation.awaitResult(scenario.getNode("n1")
+                .findCore()
+                .getWrites()
+                .proposeCursor("consumer", Cursor.ABSENT, Scenario.TIMEOUT));
+    }
+}
