@@ -404,6 +404,7 @@ paths:
                   value: { type: string }
                   tag_prefix: { type: string, description: That of the token; each prefix has its own cursors. }
                   recovery_epoch: { type: integer, format: int64, description: Rises whenever the first range continues from copied disks or after an accepted loss. }
+                  loss_generation: { type: integer, format: int64, description: "0 until a range has continued after `--accept-data-loss`. It rises by over 2^19 at each such step, and by a little at later moves." }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/ranges:

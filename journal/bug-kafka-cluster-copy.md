@@ -21,4 +21,4 @@ hold yet have no sequence that counts, and are followed as before.
 
 **Cost.** A takeover between an acknowledgement and the next cursor write repeats one request, which the ranges ignore; that caused [false stops](bug-kafka-false-stop-behind-commit.md). A group whose cursors were deleted stops.
 
-**Not detected.** A rollback that leaves the first range current, which needs `--accept-data-loss`; and one whose last commit has no sequence that counts. See the [open cases](bug-kafka-reset-after-rollback.md).
+**Not detected by this fix.** A rollback that leaves the first range current, which needs `--accept-data-loss`; and one whose last commit has no sequence that counts. See the fixes for [the first](bug-kafka-accepted-loss.md) and [the second](bug-kafka-unchecked-recovery.md).

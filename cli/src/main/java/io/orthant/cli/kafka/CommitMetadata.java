@@ -37,6 +37,7 @@ record CommitMetadata(
     private static final String GROUP_KEY = "group";
     private static final String CURSOR_KEY = "cursor";
     private static final String RECOVERY_EPOCH_KEY = "recovery-epoch";
+    private static final String LOSS_GENERATION_KEY = "loss-generation";
 
     static CommitMetadata parseText(String text) {
         Map<String, String> values = new HashMap<>();
@@ -59,7 +60,11 @@ record CommitMetadata(
                 offsets,
                 decodeValue(values.get(GROUP_KEY)),
                 Long.parseLong(values.getOrDefault(CURSOR_KEY, "0")),
-                recoveryEpoch == null ? null : new RecoveryState(Long.parseLong(recoveryEpoch)));
+                recoveryEpoch == null
+                        ? null
+                        : new RecoveryState(
+                                Long.parseLong(recoveryEpoch),
+                                Long.parseLong(values.getOrDefault(LOSS_GENERATION_KEY, "0"))));
     }
 
     /** Returns 0 unless the commit describes the cursor of this group and tag prefix. */
@@ -80,7 +85,8 @@ record CommitMetadata(
                 + kafkaClusterId + " " + TAG_PREFIX_KEY + "="
                 + encodeValue(tagPrefix) + " " + GROUP_KEY + "=" + encodeValue(groupId) + " " + CURSOR_KEY + "="
                 + cursorSequence + " " + RECOVERY_EPOCH_KEY + "="
-                + Objects.requireNonNull(recovery).epoch() + " " + REQUESTS_KEY
+                + Objects.requireNonNull(recovery).epoch() + " " + LOSS_GENERATION_KEY + "=" + recovery.lossGeneration()
+                + " " + REQUESTS_KEY
                 + "="
                 + String.join(
                         ",", requestLastOffsets.stream().map(String::valueOf).toList());

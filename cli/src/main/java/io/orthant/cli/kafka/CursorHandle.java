@@ -3,6 +3,7 @@ package io.orthant.cli.kafka;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.CursorResponse;
+import io.orthant.server.replica.RangeDescriptor;
 import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ final class CursorHandle {
         CursorResponse response = pollResponse();
         if (response != null) {
             requireSequence(response, storedSequence);
+            PartitionCursor storedCursor = PartitionCursor.parseText(response.value());
+            requireNoAcceptedLoss(response, storedCursor);
             storedSequence = response.sequence();
             call = null;
             isSuperseded = expected != null
@@ -45,7 +48,7 @@ final class CursorHandle {
                             || !expected.value().equals(response.value())
                             || !Objects.equals(expected.tagPrefix(), response.tagPrefix()));
             expected = response;
-            cursor = PartitionCursor.parseText(response.value());
+            cursor = storedCursor;
         }
         return isCurrent();
     }
@@ -85,6 +88,23 @@ final class CursorHandle {
         }
     }
 
+    /** The cursor's sequence shows a loss only in the first range. */
+    private void requireNoAcceptedLoss(CursorResponse response, @Nullable PartitionCursor storedCursor) {
+        if (storedCursor != null && hasAcceptedLossSince(response, storedCursor.recovery())) {
+            throw new KafkaException(
+                    "a range has continued after --accept-data-loss, so it may have returned to an older state and lack"
+                            + " records that this --group has applied, in " + partitionName + " before offset "
+                            + storedCursor.offset()
+                            + "; use a new --group that starts, in each partition, no later than this group's offset at the time of"
+                            + " that state, or at its present offsets if no disk was lost or rolled back");
+        }
+    }
+
+    private static boolean hasAcceptedLossSince(CursorResponse response, @Nullable RecoveryState earlier) {
+        return earlier != null
+                && RangeDescriptor.hasReconciliationBetween(earlier.lossGeneration(), response.lossGeneration());
+    }
+
     /** Returns the tag prefix of the token, or an empty string. Requires that the first read has ended. */
     String getTagPrefix() {
         return Objects.requireNonNullElse(Objects.requireNonNull(expected).tagPrefix(), "");
@@ -92,12 +112,17 @@ final class CursorHandle {
 
     /** Requires that the first read has ended. */
     RecoveryState getRecoveryState() {
-        return new RecoveryState(Objects.requireNonNull(expected).recoveryEpoch());
+        CursorResponse current = Objects.requireNonNull(expected);
+        RecoveryState stored = cursor == null ? null : cursor.recovery();
+        return new RecoveryState(
+                current.recoveryEpoch(), stored == null ? current.lossGeneration() : stored.lossGeneration());
     }
 
     /** Returns whether the cluster may have returned to an older state since it reported {@code earlier}. */
     boolean hasRecoveredSince(@Nullable RecoveryState earlier) {
-        return earlier != null && earlier.epoch() != getRecoveryState().epoch();
+        return earlier != null
+                && (earlier.epoch() != getRecoveryState().epoch()
+                        || hasAcceptedLossSince(Objects.requireNonNull(expected), earlier));
     }
 
     void startRead() {
@@ -107,7 +132,11 @@ final class CursorHandle {
     void startWrite(PartitionCursor next) {
         CursorResponse current = Objects.requireNonNull(expected);
         expected = new CursorResponse(
-                current.sequence() + 1, next.formatText(), current.tagPrefix(), current.recoveryEpoch());
+                current.sequence() + 1,
+                next.formatText(),
+                current.tagPrefix(),
+                current.recoveryEpoch(),
+                current.lossGeneration());
         startCall(expected.sequence(), expected.value());
     }
 

@@ -33,7 +33,12 @@ public record RangeDescriptor(IdInterval interval, Configuration configuration) 
      * Nothing else raises a generation that far.
      */
     public boolean precedesReconciliation(Configuration other) {
-        return other.generation() - getGeneration() > ReconciliationPlanner.GENERATION_MARGIN / 2;
+        return hasReconciliationBetween(getGeneration(), other.generation());
+    }
+
+    /** Returns whether {@code laterGeneration} exceeds {@code earlierGeneration} by more than splits and moves can explain. */
+    public static boolean hasReconciliationBetween(long earlierGeneration, long laterGeneration) {
+        return laterGeneration - earlierGeneration > ReconciliationPlanner.GENERATION_MARGIN / 2;
     }
 
     public long getGeneration() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.coordinator.write.CursorResult;
 import io.orthant.server.replica.Cursors.Cursor;
+import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,25 @@ class CursorRecoveryScenarioTest {
             startNodes();
 
             assertThat(readCursor().recoveryEpoch()).isGreaterThan(earlierEpoch);
+        }
+    }
+
+    @Test
+    void lossGenerationRisesAtEachAcceptedLossOfAnotherRange() {
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(RIGHT_RANGE_ID, List.of("n4", "n5", "n6"));
+        for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
+            long earlierGeneration = readCursor().lossGeneration();
+            for (String nodeId : List.of("n4", "n5")) {
+                eraseDisk(nodeId);
+                scenario.getNode(nodeId).restart(true);
+            }
+            scenario.cluster.clearReplicaHistory();
+            startNodes();
+
+            assertThat(RangeDescriptor.hasReconciliationBetween(
+                            earlierGeneration, readCursor().lossGeneration()))
+                    .isTrue();
         }
     }
 

@@ -64,6 +64,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class KafkaIngestTest {
+    private static final long LOSS_GENERATION = 1L << 45;
     private static final KafkaIngest.UpdateSender CRASHING_SENDER =
             (_, _, _) -> CompletableFuture.failedFuture(new IllegalStateException("crash"));
 
@@ -548,7 +549,7 @@ class KafkaIngestTest {
         broker.produceAdds("reverted", 0, 2);
 
         assertThatThrownBy(() -> ingestToEnd("reverted", null, (updates, producerId, sequence) -> {
-                    restoreCursor(producerId, new CursorResponse(0, "", null, 0));
+                    restoreCursor(producerId, new CursorResponse(0, "", null, 0, 0));
                     return client.updateAsync(updates, producerId, sequence);
                 }))
                 .hasMessageContaining("older state");
@@ -618,7 +619,7 @@ class KafkaIngestTest {
                 client.proposeCursorAsync(getProducerId(topic), 0, "").join();
         String expiredValue = cursor.value().replaceFirst("(\"wall_clock_millis\":)\\d+", "$11");
         assertThat(expiredValue).contains("\"wall_clock_millis\":1}");
-        restoreCursor(getProducerId(topic), new CursorResponse(cursor.sequence(), expiredValue, null, 0));
+        restoreCursor(getProducerId(topic), new CursorResponse(cursor.sequence(), expiredValue, null, 0, 0));
         broker.produceAdds(topic, 2, 3);
 
         ingestToEnd(topic, null, client::updateAsync);
@@ -711,7 +712,7 @@ class KafkaIngestTest {
         ingestAndLoseRecords(topic, 2);
         KafkaIngest.CursorStore prefixedStore =
                 (producerId, sequence, value) -> client.proposeCursorAsync("prefixed/" + producerId, sequence, value)
-                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:", 1));
+                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:", 1, 0));
 
         assertThatThrownBy(
                         () -> ingestToEnd(createSettings(topic, new Properties()), client::updateAsync, prefixedStore))
@@ -723,7 +724,7 @@ class KafkaIngestTest {
     void rollbackIsDetectedAfterAResetIfTheCopyHasNoCursor() throws Exception {
         String topic = "rollback_no_cursor";
         ingestAndLoseRecords(topic, 2);
-        restoreCursor(getProducerId(topic), new CursorResponse(0, "", null, 0));
+        restoreCursor(getProducerId(topic), new CursorResponse(0, "", null, 0, 0));
         setCommit(topic, new OffsetAndMetadata(4));
 
         checkStopsAfterRecovery(topic);
@@ -779,15 +780,53 @@ class KafkaIngestTest {
     private static KafkaIngest.CursorStore createRecoveredStore(LongSupplier recoveryEpoch) {
         return (producerId, sequence, value) -> client.proposeCursorAsync(producerId, sequence, value)
                 .thenApply(cursor ->
-                        new CursorResponse(cursor.sequence(), cursor.value(), null, recoveryEpoch.getAsLong()));
+                        new CursorResponse(cursor.sequence(), cursor.value(), null, recoveryEpoch.getAsLong(), 0));
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rollbackIsDetectedAlthoughTheCursorIsCurrent() throws Exception {
-        ingestAndLoseRecords("current_cursor", 2);
+        String topic = "current_cursor";
+        ingestAndLoseRecords(topic, 2);
 
-        checkStopsOrHasUsers("current_cursor", 4);
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> ingestToEnd(
+                            createSettings(topic, new Properties()),
+                            client::updateAsync,
+                            createLossStore(() -> LOSS_GENERATION)))
+                    .hasMessageContainingAll("--accept-data-loss", "new --group");
+        }
+    }
+
+    @Test
+    void runningGroupStopsAtASecondAcceptedLossButNotAtMovesOrStaleRoutes() throws Exception {
+        String topic = "second_loss";
+        broker.createTopic(topic, 1);
+        KafkaIngest.Settings settings = createSettings(topic, new Properties());
+        AtomicLong generation = new AtomicLong();
+        int userId = 0;
+        for (long reportedGeneration : new long[] {LOSS_GENERATION, 0, LOSS_GENERATION + 100}) {
+            generation.set(reportedGeneration);
+            broker.produceAdds(topic, userId, ++userId);
+            ingestToEnd(settings, client::updateAsync, createLossStore(generation::get));
+        }
+        assertThat(listUsers(topic)).containsExactly(0, 1, 2);
+        broker.produceAdds(topic, 3, 4);
+        KafkaIngest.UpdateSender losingSender = (_, _, _) -> {
+            generation.addAndGet(1 << 20);
+            return CompletableFuture.completedFuture(1L);
+        };
+
+        for (KafkaIngest.UpdateSender sender : List.of(losingSender, client::updateAsync)) {
+            assertThatThrownBy(() -> ingestToEnd(settings, sender, createLossStore(generation::get)))
+                    .hasMessageContaining("--accept-data-loss");
+        }
+    }
+
+    /** Reports {@code lossGeneration}, as a cluster does after an accepted loss outside its first range; see CursorRecoveryScenarioTest. */
+    private static KafkaIngest.CursorStore createLossStore(LongSupplier lossGeneration) {
+        return (producerId, sequence, value) -> client.proposeCursorAsync(producerId, sequence, value)
+                .thenApply(cursor ->
+                        new CursorResponse(cursor.sequence(), cursor.value(), null, 0, lossGeneration.getAsLong()));
     }
 
     @Test
@@ -964,7 +1003,7 @@ class KafkaIngestTest {
         KafkaIngest.Settings settings = createSettings("scoped", new Properties());
         KafkaIngest.CursorStore prefixedStore =
                 (producerId, sequence, value) -> client.proposeCursorAsync("prefixed/" + producerId, sequence, value)
-                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:", 0));
+                        .thenApply(cursor -> new CursorResponse(cursor.sequence(), cursor.value(), "team a:", 0, 0));
         assertThatThrownBy(() -> ingestToEnd(settings, CRASHING_SENDER, prefixedStore))
                 .hasMessageContaining("crash");
         assertThatThrownBy(() -> ingestToEnd("scoped", null, client::updateAsync))
@@ -1633,7 +1672,8 @@ class KafkaIngestTest {
         assertThat(stored.sequence()).isEqualTo(1);
         assertThat(responses).map(CompletableFuture::join).containsOnly(stored);
         assertThat(client.proposeCursorAsync("contended", 3, "early").join()).isEqualTo(stored);
-        assertThat(client.proposeCursorAsync("contended", 2, "").join()).isEqualTo(new CursorResponse(0, "", null, 0));
+        assertThat(client.proposeCursorAsync("contended", 2, "").join())
+                .isEqualTo(new CursorResponse(0, "", null, 0, 0));
     }
 
     /** Leaves partition 1 without an owner, as the first round of an incremental rebalance does. */

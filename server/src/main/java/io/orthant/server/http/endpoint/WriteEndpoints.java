@@ -157,7 +157,11 @@ public final class WriteEndpoints {
                         new Cursor(options.sequence(), value),
                         options.timeout())
                 .thenApply(result -> new CursorResponse(
-                        result.cursor().sequence(), result.cursor().value(), tagPrefix, result.recoveryEpoch()));
+                        result.cursor().sequence(),
+                        result.cursor().value(),
+                        tagPrefix,
+                        result.recoveryEpoch(),
+                        result.lossGeneration()));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {
