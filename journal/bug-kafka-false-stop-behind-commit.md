@@ -25,5 +25,4 @@ continues at the commit, with a warning. The comparison of cursor sequences, whi
 **Cost.** One rollback that stopped the group now only gets the warning: the copy was made between a claim and its request, no later cursor reached a commit, and the
 request cannot be repeated. The cursor, the commit and the log are then the same as after the outage. `rollbackToAClaimIsDetectedAlthoughItsRecordsAreDeleted` shows it. It stops again since [the recovery epoch](bug-kafka-unchecked-recovery.md) tells the two apart.
 
-**Limit.** A consumer that repeats the claim commits the cursor's offset until the acknowledgement. If it ends in that interval, the group has lag, and a deletion or a growth stops it.
-So does a deletion between the choice of the start and the first fetch.
+**Limit.** A deletion between the choice of the start and the first fetch stops that run. A consumer that ended while it repeated the claim caused [another false stop](bug-kafka-interrupted-repetition.md).

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestLastOffsets the last record of each request that may have been sent but is not acknowledged
  * @param groupId the group that made the commit; an operator can copy a commit to another group, with its metadata
  * @param cursorSequence that of a stored cursor from which the group has read without a skip to the offset, or 0
+ * @param acknowledgedOffset the cluster has acknowledged the records before it; above the offset while a request is repeated
  * @param recovery as the cluster last reported it before the commit
  */
 record CommitMetadata(
@@ -28,6 +29,7 @@ record CommitMetadata(
         List<Long> requestLastOffsets,
         @Nullable String groupId,
         long cursorSequence,
+        long acknowledgedOffset,
         @Nullable RecoveryState recovery) {
     private static final String CLUSTER_KEY = "orthant-cluster";
     private static final String TOPIC_KEY = "topic";
@@ -36,6 +38,7 @@ record CommitMetadata(
     private static final String REQUESTS_KEY = "requests";
     private static final String GROUP_KEY = "group";
     private static final String CURSOR_KEY = "cursor";
+    private static final String ACKNOWLEDGED_KEY = "acknowledged";
     private static final String RECOVERY_EPOCH_KEY = "recovery-epoch";
     private static final String LOSS_GENERATION_KEY = "loss-generation";
 
@@ -60,6 +63,7 @@ record CommitMetadata(
                 offsets,
                 decodeValue(values.get(GROUP_KEY)),
                 Long.parseLong(values.getOrDefault(CURSOR_KEY, "0")),
+                Long.parseLong(values.getOrDefault(ACKNOWLEDGED_KEY, "0")),
                 recoveryEpoch == null
                         ? null
                         : new RecoveryState(
@@ -84,7 +88,7 @@ record CommitMetadata(
         return CLUSTER_KEY + "=" + clusterId + " " + TOPIC_KEY + "=" + topicId + " " + KAFKA_CLUSTER_KEY + "="
                 + kafkaClusterId + " " + TAG_PREFIX_KEY + "="
                 + encodeValue(tagPrefix) + " " + GROUP_KEY + "=" + encodeValue(groupId) + " " + CURSOR_KEY + "="
-                + cursorSequence + " " + RECOVERY_EPOCH_KEY + "="
+                + cursorSequence + " " + ACKNOWLEDGED_KEY + "=" + acknowledgedOffset + " " + RECOVERY_EPOCH_KEY + "="
                 + Objects.requireNonNull(recovery).epoch() + " " + LOSS_GENERATION_KEY + "=" + recovery.lossGeneration()
                 + " " + REQUESTS_KEY
                 + "="

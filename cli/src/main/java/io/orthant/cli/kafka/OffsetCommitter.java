@@ -119,6 +119,7 @@ final class OffsetCommitter {
                         writer.listRequestLastOffsets(),
                         groupId,
                         writer.getCursorSequence(),
+                        writer.getFirstUnappliedOffset(),
                         writer.getRecoveryState());
                 offsets.put(
                         partition,

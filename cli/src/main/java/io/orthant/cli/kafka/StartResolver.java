@@ -117,6 +117,10 @@ final class StartResolver {
         }
         // Such a commit can be ahead by the claimed request, which a copy of the cluster's disks may lack.
         boolean isDerivedFromCursor = metadata.getCursorSequence(settings.groupId(), tagPrefix) > 0;
+        if (isDerivedFromCursor && metadata.acknowledgedOffset() > commit.offset()) {
+            // The previous consumer ended while it repeated an acknowledged request.
+            commit = new OffsetAndMetadata(metadata.acknowledgedOffset(), commit.metadata());
+        }
         if (cursor == null
                 || (commit.offset() > cursor.offset()
                         && !(isDerivedFromCursor

@@ -647,6 +647,41 @@ class KafkaIngestTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void crashDuringTheRepetitionOfAClaimCausesNoStopAfterAGrowthOrADeletion(boolean isGrown) throws Exception {
+        String topic = "interrupted_repetition_" + isGrown;
+        commitPastClaim(topic, client::updateAsync);
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> ingestToEnd(topic, null, CRASHING_SENDER)).hasMessageContaining("crash");
+        }
+        assertThat(broker.sumCommittedOffsets(topic)).isZero();
+        if (isGrown) {
+            broker.growTopic(topic, 2);
+        } else {
+            broker.deleteRecordsBefore(topic, 2);
+        }
+
+        ingestToEnd(topic, null, client::updateAsync);
+
+        assertThat(listUsers(topic)).containsExactly(0, 1);
+        assertThat(broker.sumCommittedOffsets(topic)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = IOException.class)
+    void resetToTheOwnCommitIsNotTakenForASkip() throws Exception {
+        String topic = "reset_past_claim";
+        commitPastClaim(topic, client::updateAsync);
+        setCommit(topic, new OffsetAndMetadata(2));
+        ingestToEnd(topic, null, client::updateAsync);
+        setCommit(topic, new OffsetAndMetadata(0));
+
+        ingestToEnd(topic, null, client::updateAsync);
+
+        assertThat(listUsers(topic)).containsExactly(0, 1);
+    }
+
     /** Creates {@code topic} with a commit at offset 2, and a cursor at offset 0 that claims both records. */
     private static void commitPastClaim(String topic, KafkaIngest.UpdateSender sender) throws Exception {
         broker.createTopic(topic, 1);
