@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.raft.Configuration;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
 import java.util.ArrayList;
@@ -48,7 +49,11 @@ final class BlockedReplicaReporter {
             return null;
         }
         List<String> nodeIds = rebootWaits.listSilentVoterNodeIds(replica);
-        return nodeIds.isEmpty()
+        // The new replica of a move recovers as a learner, and a majority of other voters needs no vote from this one.
+        Configuration configuration = raft.getLog().getLatestConfiguration();
+        boolean isVoteNeeded = configuration.hasVoter(raft.getReplicaId())
+                && configuration.getVoterCount() - nodeIds.size() <= configuration.getQuorumSize();
+        return nodeIds.isEmpty() || !isVoteNeeded
                 ? null
                 : "wait for nodes " + nodeIds
                         + ", which may hold acknowledged writes that this node has lost: its disk is"

@@ -176,7 +176,8 @@ final class RangeReconciler {
         } else if ((tickCount - surveyTick) % RESEND_TICKS == 0) {
             String cause = "may lack acknowledged writes, and wait for nodes " + silentNodeIds
                     + ", which may hold a newer state of them. Start those nodes, on an empty data directory if"
-                    + " their disks are lost, or remove them. Upgrade those that run an earlier release";
+                    + " their disks are lost, and upgrade those that run an earlier release."
+                    + " Removing them works only while the system range (-1) serves";
             waits.values().stream().filter(wait -> !wait.isTrusted).forEach(wait -> wait.cause = cause);
             surveyor.resendRequests();
         }
