@@ -27,6 +27,19 @@ The first attempt read the applied generations. After a start they can precede t
 A slow clock that passes the earlier step's time *between* two steps reverses them: the first adds the offset, and the second does not. Without any offset, these two were ordered.
 At the second step, the disk and the clock are the same as after a correction of the clock, where the offset must not apply.
 
+No floor that depends only on the disk and the clock avoids this. Let T be the time of the earlier step.
+
+1. A step just after T must get a floor of about T, or it outranks a later step of another node whose clock is correct.
+2. Every step before T must get a floor above T, and below that of (1). That leaves a few seconds of floors.
+3. Two steps need floors that are a second apart, and a clock that is days behind allows thousands of steps before T.
+
+| Also rejected | Why |
+|---|---|
+| Limit the offset by the other nodes' clocks | If the earlier step had a fast clock, all clocks agree and the steps are still reversed. Real processes showed this case |
+| Refuse a step while the clock is behind T | One step with a wrong year would prevent every later recovery |
+
+The range therefore [stops and keeps both histories](bug-option-discards-its-own-history.md) until the operator chooses.
+
 ## Tests
 
 In `AbandonedHistoryScenarioTest`: `secondStepExceedsTheFirstIfTheClockWasCorrectedBeforeBoth`. `secondStepExceedsTheFirstIfASlowClockPassesAnEarlierStepBetweenThem` is expected to fail.

@@ -31,6 +31,9 @@ The rule that would keep the first history is that a step binds every range insi
 - The losing range has the higher term, and the same replica IDs. Its first append makes the winner's replicas discard themselves if they have the option, and its vote blocks their election.
 - So the loser would have to discard itself on a message. If that message crosses its append, both histories are discarded, which is worse than this bug.
 
+That rule would also only move the loss. Both steps promise that later requests take effect, and both histories can have acknowledged writes. They cannot be merged, since nothing orders an addition in one and a deletion in the other.
+So the choice is the operator's: [no node makes it by itself](bug-option-discards-its-own-history.md), and empty data directories on the later step's nodes keep the first history.
+
 ## Tests
 
 In `AbandonedHistoryScenarioTest`: `secondStepOnALostRightHalfAnswersNoStaleReadAfterARepeatedSplit`, and `secondStepOnBothLostHalvesAnswersNoStaleRead`, which had been expected to fail.

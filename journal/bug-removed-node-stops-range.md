@@ -15,7 +15,8 @@ A removed node still learns routes and sends `SupersededStep`. `RightHalfChecker
 
 It ignores a removed sender, as `RecoverySurveyor` does. A node that has not yet learned of the removal still stops its replica, until 30 s after it learns of it.
 
-`handleParentStep` has no such check either. It is unchanged, and no test has tried it with a removed sender.
+`handleParentStep` needs no such check. Both sides ignore a parent that a later step has superseded, and a half that lacks the step of the current parent is abandoned, whoever reports it.
+`removedNodeWithAnEarlierStepDoesNotStopALaterRightHalf` passes, and fails in 10 of 10 seeds without those two conditions.
 
 ## Test
 

@@ -74,6 +74,7 @@ public final class RaftNode {
     private long recoveredIndex;
     private long recoveryNonce;
     private boolean acceptsStateLoss;
+    private boolean retainsHistory;
     private boolean hasAbandonedHistory;
     private boolean canCampaign = true;
     private RecoveryGate recoveryGate = RecoveryGate.OPEN;
@@ -242,9 +243,18 @@ public final class RaftNode {
      */
     public void setAcceptsStateLoss(boolean acceptsStateLoss) {
         this.acceptsStateLoss = acceptsStateLoss;
-        if (acceptsStateLoss && stateLoss.isStrongerThan(StateLoss.SUSPECTED)) {
+        if (acceptsStateLoss && stateLoss.isStrongerThan(StateLoss.SUSPECTED) && !(retainsHistory && hasDiverged())) {
             stateLoss = StateLoss.SUSPECTED;
         }
+    }
+
+    /** From now on, a conflict with the committed entries stops this replica despite {@link #setAcceptsStateLoss}. It is not stored. */
+    public void retainHistory() {
+        retainsHistory = true;
+    }
+
+    public boolean retainsHistory() {
+        return retainsHistory;
     }
 
     /**
@@ -478,7 +488,7 @@ public final class RaftNode {
 
     /** @param isConflicting this replica has committed entries that the leader lacks */
     public void handleDivergence(boolean isConflicting) {
-        if (!acceptsStateLoss) {
+        if (!acceptsStateLoss || (isConflicting && retainsHistory)) {
             beginRecovery(StateLoss.DIVERGED);
         } else if (isConflicting) {
             hasAbandonedHistory = true;

@@ -64,7 +64,8 @@ final class BlockedReplicaReporter {
     private static @Nullable String findCause(RaftNode raft) {
         if (raft.hasDiverged()) {
             return "have stopped, because replicas of one range have committed different writes after a disk was rolled back."
-                    + " Restore a backup, or restart all nodes of these ranges with --accept-data-loss to keep the newest history";
+                    + " Restore a backup, or restart all nodes of these ranges with --accept-data-loss to keep the newest history."
+                    + " If both histories follow a use of that option, first see 'Limits of the detection' in docs/guarantees.md";
         }
         if (raft.getStateLossAt(Long.MAX_VALUE) == StateLoss.CERTAIN
                 && raft.getLog().getLatestConfiguration().members().size() == 1) {

@@ -48,6 +48,10 @@ final class RecoveryController {
     private final Map<Replica, Boolean> unconfirmedReplicas = new LinkedHashMap<>();
 
     private final Supplier<List<String>> clusterNodeIds;
+
+    /** Above the generations in the logs at the start, and below that of a step after it. */
+    private final long startGeneration;
+
     private List<String> neighborNodeIds = List.of();
     private long remainingDataLossTicks;
     private boolean areAllPeersVerified;
@@ -65,6 +69,14 @@ final class RecoveryController {
         store = host.getStore();
         channel = host.getChannel();
         remainingDataLossTicks = acceptsDataLoss ? DATA_LOSS_TICKS : 0;
+        long loggedGeneration = replicas.stream()
+                .mapToLong(replica ->
+                        replica.getRaft().getLog().getLatestConfiguration().generation())
+                .max()
+                .orElse(0);
+        startGeneration = Math.max(
+                loggedGeneration + ReconciliationPlanner.GENERATION_MARGIN / 2,
+                RecoveryFloor.ofWallClockMillis(loop.getWallClockMillis()).getTerm());
         replicas.forEach(this::addReplica);
     }
 
@@ -140,7 +152,7 @@ final class RecoveryController {
     void handleTick() {
         if (remainingDataLossTicks > 0) {
             remainingDataLossTicks--;
-            replicas.forEach(replica -> replica.getRaft().setAcceptsStateLoss(acceptsDataLoss()));
+            replicas.forEach(this::applyDataLossOption);
         }
         if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {
             verifyPeers();
@@ -153,6 +165,18 @@ final class RecoveryController {
             store.getRollbackDetector().clearGaps();
             store.writeNodeImage(() -> {});
         }
+    }
+
+    /**
+     * The option does not discard a history that has taken a step since this start: the operator gave it before those writes existed, and
+     * the terms of two steps do not tell which one to keep (journal/bug-option-discards-its-own-history.md).
+     */
+    private void applyDataLossOption(Replica replica) {
+        RaftNode raft = replica.getRaft();
+        if (!raft.isRecovering() && replica.getDescriptor().getGeneration() > startGeneration) {
+            raft.retainHistory();
+        }
+        raft.setAcceptsStateLoss(acceptsDataLoss());
     }
 
     /** Two followers exchange no Raft messages, so without this a range's leader would be its only witness. */

@@ -30,7 +30,11 @@ record RecoveryFloor(long millis) {
                 .max(Comparator.comparing(RecoveryReply::acceptsDataLoss)
                         .thenComparingLong(RecoveryReply::wallClockMillis))
                 .orElseThrow();
-        return new RecoveryFloor(Math.clamp(latest.wallClockMillis() - EPOCH_MILLIS, 0, MAX_MILLIS));
+        return ofWallClockMillis(latest.wallClockMillis());
+    }
+
+    static RecoveryFloor ofWallClockMillis(long wallClockMillis) {
+        return new RecoveryFloor(Math.clamp(wallClockMillis - EPOCH_MILLIS, 0, MAX_MILLIS));
     }
 
     /** The inverse of {@link #getTerm}, as a time since 1970. */

@@ -138,7 +138,7 @@ final class RemovalChecker {
                     "Deleting the removed replica of range {}",
                     removal.descriptor().interval());
             host.deleteRemovedReplica(replica, removal.descriptor(), false);
-        } else if (acceptsDataLoss.getAsBoolean()) {
+        } else if (acceptsDataLoss.getAsBoolean() && !raft.retainsHistory()) {
             quarantineReplica(replica, removal.descriptor());
         } else if (!raft.hasDiverged()) {
             raft.handleDivergence(true);

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * serving and campaigning, and the parent is reconciled again (journal/bug-second-step-revives-right-half.md).
  *
  * <p>If no parent contains the half, the later step wins. Its replicas stop in the same way until the nodes that have the earlier step get
- * the option (journal/bug-later-step-hides-earlier-history.md).
+ * the option anew (journal/bug-later-step-hides-earlier-history.md).
  */
 final class RightHalfChecker {
     private static final Logger LOGGER = LoggerFactory.getLogger(RightHalfChecker.class);
@@ -89,7 +89,9 @@ final class RightHalfChecker {
 
     private void sendSupersededStep(Replica replica) {
         RangeDescriptor local = replica.getDescriptor();
-        if (acceptsDataLoss.getAsBoolean() || replica.isPreSplit() || !host.isSuperseded(local)) {
+        if ((acceptsDataLoss.getAsBoolean() && !replica.getRaft().retainsHistory())
+                || replica.isPreSplit()
+                || !host.isSuperseded(local)) {
             return;
         }
         LogPosition step = TermHistory.collect(replica).findLastStep(replica.getAppliedIndex());
@@ -115,8 +117,9 @@ final class RightHalfChecker {
                     && stopReplica(replica)) {
                 LOGGER.error(
                         "The replica of range {} has stopped serving, because it lacks the writes that range {} on node {} has"
-                                + " acknowledged since an earlier --accept-data-loss. Restore a backup, or restart all nodes of"
-                                + " both with --accept-data-loss, which keeps one history and quarantines the files of the other",
+                                + " acknowledged since another --accept-data-loss. Restore a backup, or restart all nodes of"
+                                + " both with --accept-data-loss, which normally keeps this history and quarantines those writes."
+                                + " To keep them instead, see 'Limits of the detection' in docs/guarantees.md",
                         replica.getDescriptor().interval(),
                         message.descriptor().interval(),
                         senderNodeId);

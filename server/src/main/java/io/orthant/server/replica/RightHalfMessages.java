@@ -18,7 +18,7 @@ public final class RightHalfMessages {
     /** The sender has a right half inside the parent's bounds whose history lacks the step. */
     public record RightHalfConflict(ParentStep cause) {}
 
-    /** The sender has a replica with {@code step}, a route of a later step for its IDs, and no {@code --accept-data-loss}. */
+    /** The sender has a replica with {@code step}, a route of a later step for its IDs, and no {@code --accept-data-loss} that may discard it. */
     public record SupersededStep(RangeDescriptor descriptor, LogPosition step) {}
 
     private RightHalfMessages() {}

@@ -118,6 +118,37 @@ class AbandonedHistoryScenarioTest {
                 () -> shiftSecondClock(Duration.ofDays(11)), () -> shiftSecondClock(Duration.ofDays(2)));
     }
 
+    /** The option of n2 and n3 still acts when n1 returns with the first history, which has the higher terms. */
+    @Test
+    void optionOfTheSecondStepDiscardsNoWritesIfTheStepsAreReversed() {
+        takeStepAheadOfSecondClock();
+        rollBackSecondNode(() -> {
+            cluster.getNode("n2").getMachine().cutPower();
+            shiftSecondClock(Duration.ofDays(11));
+            cluster.getNode("n2").restart(true);
+            simulation.runFor(Duration.ofSeconds(12));
+            addUsers(1);
+        });
+        shiftSecondClock(Duration.ofDays(2));
+        cluster.getNode("n3").restart(true);
+        acceptRollback();
+        addUsers(RIGHT_ID + 1);
+
+        cluster.getNode("n1").start();
+        for (int round = 0; round < 5; round++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            assertNoStaleRead(MEMBER_NODE_IDS);
+        }
+        assertEmptyDisksKeepTheOtherHistory(List.of("n1"));
+    }
+
+    private void assertEmptyDisksKeepTheOtherHistory(List<String> emptyNodeIds) {
+        cluster.getNodes().forEach(node -> node.getMachine().killProcess());
+        emptyNodeIds.forEach(nodeId -> getDisk(nodeId).deleteAllFiles());
+        cluster.clearReplicaHistory();
+        assertOptionKeepsTheFirstHistory();
+    }
+
     private void shiftSecondClock(Duration shift) {
         cluster.getNode("n2").getMachine().shiftWallClock(shift.toMillis());
     }
@@ -351,6 +382,38 @@ class AbandonedHistoryScenarioTest {
         assertOptionKeepsTheFirstHistory();
     }
 
+    @Test
+    void emptyDisksKeepTheFirstHistoryAfterARepeatedSplit() {
+        meetLostRightHalfAfterARepeatedSplit();
+        assertEmptyDisksKeepTheOtherHistory(List.of("n1", "n4"));
+    }
+
+    /** The option of n2 and n3 still acts when they meet the history of the later step. */
+    @Test
+    void optionOfTheFirstStepDiscardsNoWritesAfterARepeatedSplit() {
+        loseMovedHalves(List.of(RIGHT_RANGE_ID));
+        List.of("n2", "n3").forEach(nodeId -> {
+            cluster.getNode(nodeId).getMachine().cutPower();
+            cluster.getNode(nodeId).restart(true);
+        });
+        simulation.runFor(Duration.ofSeconds(12));
+        splitRange(RIGHT_RANGE_ID);
+        simulation.runFor(Duration.ofSeconds(2));
+        List.of("n2", "n3").forEach(simulation.getNetwork()::isolateNode);
+        for (String nodeId : List.of("n1", "n4")) {
+            cluster.getNode(nodeId).getMachine().cutPower();
+            cluster.getNode(nodeId).restart(true);
+        }
+        simulation.runFor(Duration.ofSeconds(15));
+
+        simulation.getNetwork().healLinks();
+        for (int round = 0; round < 5; round++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            assertNoStaleRead(List.of("n1", "n2", "n3", "n4"));
+        }
+        assertEmptyDisksKeepTheOtherHistory(List.of("n1", "n4"));
+    }
+
     private void meetLostRightHalfAfterARepeatedSplit() {
         loseMovedHalves(List.of(RIGHT_RANGE_ID));
         splitRange(RIGHT_RANGE_ID);
@@ -472,13 +535,7 @@ class AbandonedHistoryScenarioTest {
     /** Only n1 has the first step (journal/bug-removed-node-stops-range.md). */
     @Test
     void removedNodeWithAnEarlierStepDoesNotStopTheRange() {
-        rollBackSecondNode(() -> {
-            cluster.getNode("n2").getMachine().cutPower();
-            cluster.getNode("n2").restart(true);
-            simulation.runFor(Duration.ofSeconds(12));
-            addUsers(1);
-        });
-        acceptRollback();
+        takeTwoStepsFromOneSnapshot();
         cluster.addNode();
         simulation.runFor(Duration.ofSeconds(5));
         awaitResult(getCore("n2").getAdmin().removeNode("n1", Scenario.TIMEOUT));
@@ -488,6 +545,33 @@ class AbandonedHistoryScenarioTest {
         simulation.runFor(Duration.ofSeconds(10));
         addUsers(3);
         assertThat(awaitResult(listUsers("n3"))).containsExactly(2, 3);
+    }
+
+    /** Only n1 has the first step, and its replica spans a right half of the second history. */
+    @Test
+    void removedNodeWithAnEarlierStepDoesNotStopALaterRightHalf() {
+        takeTwoStepsFromOneSnapshot();
+        splitRange(RIGHT_RANGE_ID);
+        cluster.addNode();
+        simulation.runFor(Duration.ofSeconds(5));
+        awaitResult(getCore("n2").getAdmin().removeNode("n1", Scenario.TIMEOUT));
+
+        cluster.getNode("n1").restart(false);
+        for (int index = 0; index < 10; index++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            addUsers(RIGHT_ID + 1);
+            assertThat(awaitResult(listUsers("n3"))).containsExactly(RIGHT_ID + 1);
+        }
+    }
+
+    private void takeTwoStepsFromOneSnapshot() {
+        rollBackSecondNode(() -> {
+            cluster.getNode("n2").getMachine().cutPower();
+            cluster.getNode("n2").restart(true);
+            simulation.runFor(Duration.ofSeconds(12));
+            addUsers(1);
+        });
+        acceptRollback();
     }
 
     @Test
