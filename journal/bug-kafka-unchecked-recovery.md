@@ -33,5 +33,13 @@ A partition does that at a consumer's start or with its next record.
 | The copy has no cursor, and the commit is a reset or of 69a9d54 | Neither system then has a trace of the group's run with cursors. The state equals that of a new group with chosen offsets, which is the remedy, or of an upgrade | `rollbackIsDetectedAfterAResetIfTheCopyHasNoCursor` |
 | The disks are rolled back in place, with reboots | The cluster itself takes that for a power loss, so the epoch stays | `rollbackInPlaceIsDetectedAfterAReset` |
 
-**A lead, from reading only.** A running consumer that sees a new epoch trusts the cursor's sequence. It would miss one request if the copy was made between that request's claim and its
-arrival, and the cluster then failed between its acknowledgement and the next cursor write.
+## Still open
+
+A running consumer that sees a new epoch trusts the cursor's sequence. It misses one request if the copy was made between that request's claim and its arrival, and the cluster then failed between
+its acknowledgement and the next cursor write. A consumer that starts afterwards repeats the claim. `rollbackToAClaimIsDetectedByARunningConsumer` is expected to fail; no run on real processes has shown it.
+
+| Not built | Why |
+|---|---|
+| Exit at a new epoch | The cursor has passed the request by then, so the next start would continue |
+| Send the request again | A crash before that still loses it, for the same reason |
+| Let the cluster refuse a cursor write that names an old epoch | Exact, since the consumer would reload and repeat the claim. It changes the request and the comparison on the leader, and there was no time to test that |

@@ -777,6 +777,27 @@ class KafkaIngestTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rollbackToAClaimIsDetectedByARunningConsumer() throws Exception {
+        String topic = "rollback_running";
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 0, 2);
+        client.update(List.of(Update.add(topic, 9)));
+        AtomicLong epoch = new AtomicLong();
+        // The cluster acknowledges the first request, and then returns to a copy that has only its claim.
+        KafkaIngest.UpdateSender sender = (updates, producerId, sequence) -> epoch.getAndSet(1) == 0
+                ? CompletableFuture.completedFuture(2L)
+                : client.updateAsync(updates, producerId, sequence);
+
+        try {
+            ingestToEnd(createSettings(topic, new Properties()), sender, createRecoveredStore(epoch::get));
+        } catch (IOException _) {
+            return;
+        }
+        assertThat(listUsers(topic)).containsExactly(0, 1, 9);
+    }
+
+    @Test
     void recoveryWithoutALossStopsNeitherTheGroupNorALaterReset() throws Exception {
         String topic = "lossless_recovery";
         KafkaIngest.Settings settings = createSettings(topic, new Properties());
