@@ -32,4 +32,5 @@ the limit assumes at least 16 replicas. The 4,096 completed records of each rang
 
 ## Test
 
-`PendingTagRecordsTest`; three of its four cases fail without the fix, and the fourth guards against starvation.
+`PendingTagRecordsTest`; three of its first four cases fail without the limit. The fourth, `concurrentDropsAllSucceedWithoutAnOpenReplace`, guards against starvation, and so passes without it.
+It fails if the bytes of a proposed operation are not released.

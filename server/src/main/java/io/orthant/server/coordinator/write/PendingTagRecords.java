@@ -9,6 +9,7 @@ import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.trace.Trace;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -41,6 +42,13 @@ final class PendingTagRecords {
     /** The operations whose {@code Begin} may be in the log and is not applied yet. */
     private long proposedLargeBytes;
 
+    /** The immutable state from which the two sums were computed. Weak, since a former leader never replaces it. */
+    private WeakReference<TagVersions> summedVersions = new WeakReference<>(null);
+
+    private WeakReference<TagOperationRegistry> summedRegistry = new WeakReference<>(null);
+    private long pendingLargeBytes;
+    private long pendingSmallBytes;
+
     PendingTagRecords(long heapBytes, LocalReplicas replicas) {
         this.heapBytes = heapBytes;
         this.replicas = replicas;
@@ -49,11 +57,9 @@ final class PendingTagRecords {
     /** Returns whether {@code operation} may begin. It may exceed the limit by its own size. */
     boolean admitsOperation(TagOperation operation, ReadView firstRange) {
         boolean isLarge = isLarge(estimateBytes(operation));
-        long pendingBytes = streamPendingBytes(firstRange.tagVersions(), firstRange.tagRegistry())
-                .filter(byteCount -> isLarge(byteCount) == isLarge)
-                .sum();
+        updatePendingBytes(firstRange.tagVersions(), firstRange.tagRegistry());
         int replicaCount = Math.max(replicas.getReplicas().size(), MIN_REPLICA_COUNT);
-        return pendingBytes + (isLarge ? proposedLargeBytes : 0)
+        return (isLarge ? pendingLargeBytes + proposedLargeBytes : pendingSmallBytes)
                 < Math.max(heapBytes / HEAP_DIVISOR / replicaCount, MIN_LIMIT_BYTES);
     }
 
@@ -74,6 +80,19 @@ final class PendingTagRecords {
                 callback.onOutcome(outcome, count);
             }
         };
+    }
+
+    /** Scans the records only after a change, since each poll checks every earlier waiter that it conflicts with. */
+    private void updatePendingBytes(TagVersions versions, TagOperationRegistry registry) {
+        if (summedVersions.refersTo(versions) && summedRegistry.refersTo(registry)) {
+            return;
+        }
+        long[] byteCounts = streamPendingBytes(versions, registry).toArray();
+        pendingLargeBytes =
+                LongStream.of(byteCounts).filter(PendingTagRecords::isLarge).sum();
+        pendingSmallBytes = LongStream.of(byteCounts).sum() - pendingLargeBytes;
+        summedVersions = new WeakReference<>(versions);
+        summedRegistry = new WeakReference<>(registry);
     }
 
     /** Returns the bytes per range of each operation after the oldest open one, whose own records wait for no other. */

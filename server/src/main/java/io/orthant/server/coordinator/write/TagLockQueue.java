@@ -97,7 +97,7 @@ final class TagLockQueue {
         if (continuesOpenOperation(begin, registry)) {
             return null;
         }
-        if (overtakesWaiter(begin, registry)) {
+        if (overtakesWaiter(begin, view)) {
             return new Admission(Admission.Status.BLOCKED, findBlockingId(begin.operation(), registry));
         }
         if (pendingRecords.admitsOperation(begin.operation(), view)) {
@@ -158,8 +158,11 @@ final class TagLockQueue {
                                 && open.requestId().producerId().equals(request.producerId())));
     }
 
-    /** A waiter takes precedence only once the operations before it have ended, since one of them may run for hours. */
-    private boolean overtakesWaiter(TagStep.Begin begin, TagOperationRegistry registry) {
+    /**
+     * A waiter takes precedence only once the operations before it have ended, since one of them may run for hours.
+     * For the same reason, it has none while {@link PendingTagRecords} refuses it.
+     */
+    private boolean overtakesWaiter(TagStep.Begin begin, ReadView view) {
         for (Map.Entry<Long, Waiter> entry : waitersByAttemptId.entrySet()) {
             if (entry.getKey() == begin.attemptId()) {
                 return false;
@@ -169,8 +172,9 @@ final class TagLockQueue {
             // them idle.
             if (!waiter.isOverdue(loop.getNanoTime())
                     && waiter.operation.conflictsWith(begin.operation())
-                    && !waiter.operation.targets().equals(begin.operation().targets())) {
-                long blockingId = findBlockingId(waiter.operation, registry);
+                    && !waiter.operation.targets().equals(begin.operation().targets())
+                    && pendingRecords.admitsOperation(waiter.operation, view)) {
+                long blockingId = findBlockingId(waiter.operation, view.tagRegistry());
                 if (blockingId == 0 || blockingId > waiter.lastEarlierId) {
                     return true;
                 }

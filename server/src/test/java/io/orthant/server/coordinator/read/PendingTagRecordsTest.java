@@ -2,19 +2,21 @@ package io.orthant.server.coordinator.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.simulated.Simulation;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With a heap of 64 MiB, a range may keep 256 KiB of records beside an open replace, or about 3,500 short names. */
 class PendingTagRecordsTest {
@@ -50,7 +52,6 @@ class PendingTagRecordsTest {
     }
 
     @Test
-    @ExpectedToFail
     void dropThatWaitsAtTheLimitBlocksNoSaveOrPrefixDropOfItsTags() {
         cluster.addUsers("d2:0", 1, 2, 3);
         simulation.awaitResult(startDrop(0, 2_000));
@@ -69,6 +70,30 @@ class PendingTagRecordsTest {
         assertThat(waiting).isNotDone();
         simulation.awaitResult(replacement.commit());
         assertThat(simulation.awaitResult(waiting)).isZero();
+    }
+
+    /** The simulation runs all nodes on the calling thread. A scan of the 6,000 records allocates over 100 KB. */
+    @Test
+    void pollsOfConflictingWaitersDoNotScanTheRecords() {
+        simulation.awaitResult(startDrop(0, 2_000));
+        simulation.awaitResult(startDrop(1, 4_000));
+        int waiterCount = 30;
+        List<CompletableFuture<Integer>> drops = new ArrayList<>();
+        for (int index = 0; index < waiterCount; index++) {
+            List<String> names = new ArrayList<>(listNames("w" + index, 20));
+            names.add("shared");
+            drops.add(node.tags().dropTags(new TagSet(names, List.of()), WRITE));
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / waiterCount)
+                .as("allocated bytes per waiter and second")
+                .isLessThan(1 << 20);
+        assertThat(drops).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
