@@ -12,9 +12,12 @@ public final class HeapFootprint {
     /** Returns the bytes that {@code version} holds beyond those of the versions that were added before. */
     public long addVersion(RangeVersion version) {
         RangeContent content = version.getContent();
-        TagKey[] keys = content.keys.getLastSortedKeys();
+        long keyBytes = 0;
+        for (TagKey[] keys : content.keys.getLastSortedKeys()) {
+            keyBytes += addPart(keys, (long) keys.length * Integer.BYTES);
+        }
         return addPart(content, VERSION_BYTES + content.directory.getPageTableBytes())
-                + addPart(keys, (long) keys.length * Integer.BYTES)
+                + keyBytes
                 + content.log.addPagesTo(this);
     }
 

@@ -18,9 +18,7 @@ final class RangeContent {
     static final int MIN_PURGED_KEY_COUNT = 1024;
 
     /** A fork with fewer of the keys copies them, since the whole list would stay on the heap after the next new tag. */
-    private static final int SHARED_KEY_DIVISOR = 16;
-
-    private static final int MIN_SHARED_KEY_COUNT = 256;
+    private static final int SHARED_KEY_DIVISOR = 2;
 
     final NativeHeap heap;
     final TagDirectory directory;
@@ -110,12 +108,13 @@ final class RangeContent {
                 Entries.setRewritePosition(entry, Entries.getEditPosition(entry));
             }
         }
-        // Readers skip the keys without an entry, so concurrent forks of a long prefix need no list of their own.
-        boolean sharesKeys = keptKeys.length > Math.max(MIN_SHARED_KEY_COUNT, keys.maxKeyCount / SHARED_KEY_DIVISOR);
+        // Readers skip the keys without an entry, so a fork with most of the keys needs no list of its own.
+        boolean sharesKeys =
+                keptKeys.length > Math.max(KeySlice.MIN_SHARED_KEY_COUNT, keys.maxKeyCount / SHARED_KEY_DIVISOR);
         return new RangeContent(
                 this,
                 keptDirectory,
-                sharesKeys ? keys : new SortedKeys(keptKeys),
+                sharesKeys ? keys : new SortedKeys(keptKeys, tags.prefixes()),
                 needsLog ? log.fork() : log.forkWithoutEdits());
     }
 
@@ -174,9 +173,8 @@ final class RangeContent {
 
     /** Lists staged copies if {@code prefix} is a staged key, and ordinary tags otherwise. */
     Stream<TagKey> streamKeys(TagKey prefix, TagKey from) {
-        TagKey[] sortedKeys = keys.toArray();
-        int position = Arrays.binarySearch(sortedKeys, from);
-        return Arrays.stream(sortedKeys, Math.max(position, ~position), sortedKeys.length)
+        TagKey[] sortedKeys = keys.getKeysCovering(prefix);
+        return Arrays.stream(sortedKeys, SortedKeys.findLowerBound(sortedKeys, from), sortedKeys.length)
                 .takeWhile(key -> key.isInternal() == prefix.isInternal() && key.startsWith(prefix))
                 .filter(this::hasTag);
     }

@@ -11,6 +11,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,7 +73,6 @@ class RetainedTagsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a fork with over 1/16 of the keys holds all keys", withExceptions = AssertionError.class)
     void holdsNoKeysOfOtherTagsAfterANewTag() {
         versions.add(store.getVersion().retainTags(new TagSet(List.of(), List.of("other2", "other3"))));
 
@@ -82,6 +82,46 @@ class RetainedTagsTest {
 
         // The 2,222 retained keys take 9 KB, and all keys 80 KB.
         assertThat(measureOwnBytes(versions.getLast())).isLessThan(40_000);
+    }
+
+    @Test
+    void forksShareTheKeysOfAPrefixDespiteOtherNamesAndNewTags() {
+        assertThat(measureSecondForkBytes("other2")).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a fork with over half of the keys holds all keys", withExceptions = AssertionError.class)
+    void forksShareTheKeysOfAPrefixWithMostTagsDespiteNewTags() {
+        assertThat(measureSecondForkBytes("other1")).isLessThan(20_000);
+    }
+
+    @Test
+    void listsTheSameTagsAsTheRangeForRandomTagSets() {
+        Random random = new Random(1);
+        List<String> allTags = store.getVersion().listTags("", null, Integer.MAX_VALUE);
+        for (int round = 0; round < 30; round++) {
+            TagSet tags = new TagSet(createNames(random, 5, 20_000), createNames(random, 6, 30));
+            RangeVersion retained = store.getVersion().retainTags(tags);
+            RangeVersion switched = retained.withSwitchedTags(List.of(new TagSwitch(TagSet.ofName("absent"), "new")));
+            List<RangeVersion> forks =
+                    List.of(retained, retained.retainWithoutBitsets(), retained.retainTags(tags), switched);
+            versions.addAll(forks);
+            List<String> keptTags = allTags.stream().filter(tags::contains).toList();
+            List<String> prefixes = new ArrayList<>(List.of("", "other", "unknown"));
+            prefixes.addAll(tags.prefixes());
+            prefixes.addAll(tags.names());
+            for (String prefix : prefixes) {
+                String fromTag = random.nextBoolean() ? prefix : prefix + random.nextInt(100);
+                List<String> expected = keptTags.stream()
+                        .filter(tag -> tag.startsWith(prefix) && tag.compareTo(fromTag) >= 0)
+                        .toList();
+                for (RangeVersion fork : forks) {
+                    assertThat(fork.listTags(prefix, fromTag, Integer.MAX_VALUE))
+                            .as("%s from %s in %s", prefix, fromTag, tags)
+                            .isEqualTo(expected);
+                }
+            }
+        }
     }
 
     @Test
@@ -108,6 +148,25 @@ class RetainedTagsTest {
         assertThat(versions.getLast().hasTag("audience")).isFalse();
         assertThat(count(versions.getLast(), "ALL")).isEqualTo(MEMBER_COUNT + 3);
         assertThat(count(retained, "audience")).isEqualTo(MEMBER_COUNT + 2);
+    }
+
+    private static List<String> createNames(Random random, int nameCount, int numberBound) {
+        return random.ints(nameCount, 0, numberBound)
+                .mapToObj(number -> "other" + number)
+                .toList();
+    }
+
+    /** Forks {@code prefix} twice, each time with another name and before a new tag, and returns what the second fork adds. */
+    private long measureSecondForkBytes(String prefix) {
+        for (int index = 0; index < 2; index++) {
+            versions.add(store.getVersion().retainTags(new TagSet(List.of("other9" + index), List.of(prefix))));
+            apply(store, Kind.ADD, "unrelated" + index, 1);
+            store.getVersion().hasTagWithPrefix("unrelated");
+        }
+        HeapFootprint footprint = new HeapFootprint();
+        footprint.addVersion(store.getVersion());
+        footprint.addVersion(versions.getFirst());
+        return footprint.addVersion(versions.getLast());
     }
 
     private RangeVersion retainAudience() {
