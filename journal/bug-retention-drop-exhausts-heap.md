@@ -27,6 +27,6 @@ Listings merge along a tree with a limit, and passed with 60,000 tags in 400 ran
 On a busy machine, the rule took 30 s with 150 ranges and 82 s with 400, on 3 nodes that each had all ranges. The second is above the documented 60 s.
 Long names need more drops. Concurrent drops by prefix take turns for their pages. Sharing hashes and compares a map under one lock, and is no bound:
 ranges that differ in their records keep their own maps.
-With 3,000 records in 64 ranges on one busy node, an independent tester (a model) measured 7.6 and 9.7 s for 200 saves by 8 clients, against 2.8 s before the sharing; the likely cause, not profiled, is `RecordMaps.internMap`.
+The comparison [slowed saves](bug-shared-records-slow-saves.md) at first.
 
 A client's drop of 4,000 names of 250 bytes still logs 1 MB in each range. With 400 ranges, before the maps were shared, the first took 47 s and the second got 503; no node ended.

@@ -145,7 +145,7 @@ public record TagVersions(
      */
     public TagVersions withAnonymousRecords(long lastOperationId) {
         TagVersions remaining = withForgottenId(lastOperationId);
-        NavigableMap<String, Long> ids = new TreeMap<>(remaining.idsByTag);
+        NavigableMap<String, Long> ids = RecordMaps.copyMap(remaining.idsByTag);
         Stream.concat(idsByTag.values().stream(), idsByPrefix.values().stream())
                 .filter(operationId -> operationId <= remaining.forgottenId)
                 .forEach(operationId -> ids.put("\u0001" + operationId, operationId));
@@ -196,7 +196,7 @@ public record TagVersions(
     }
 
     private static NavigableMap<String, Long> internKeys(NavigableMap<String, Long> ids) {
-        NavigableMap<String, Long> copy = new TreeMap<>();
+        NavigableMap<String, Long> copy = RecordMaps.copyMap(EMPTY.idsByTag);
         ids.forEach((key, operationId) -> copy.put(key.intern(), operationId));
         return RecordMaps.internMap(copy);
     }
@@ -214,7 +214,7 @@ public record TagVersions(
         if (keys.isEmpty()) {
             return ids;
         }
-        NavigableMap<String, Long> copy = new TreeMap<>(ids);
+        NavigableMap<String, Long> copy = RecordMaps.copyMap(ids);
         keys.forEach(key -> copy.put(key, operationId));
         return RecordMaps.internMap(copy);
     }
@@ -224,7 +224,11 @@ public record TagVersions(
     }
 
     private static NavigableMap<String, Long> retainAbove(NavigableMap<String, Long> ids, long lastDeletedId) {
-        NavigableMap<String, Long> copy = new TreeMap<>(ids);
-        return copy.values().removeIf(operationId -> operationId <= lastDeletedId) ? RecordMaps.internMap(copy) : ids;
+        if (ids.values().stream().allMatch(operationId -> operationId > lastDeletedId)) {
+            return ids;
+        }
+        NavigableMap<String, Long> copy = RecordMaps.copyMap(ids);
+        copy.values().removeIf(operationId -> operationId <= lastDeletedId);
+        return RecordMaps.internMap(copy);
     }
 }
