@@ -30,3 +30,7 @@ ranges that differ in their records keep their own maps.
 The comparison [slowed saves](bug-shared-records-slow-saves.md) at first.
 
 A client's drop of 4,000 names of 250 bytes still logs 1 MB in each range. With 400 ranges, before the maps were shared, the first took 47 s and the second got 503; no node ended.
+
+Both remaining cases have one cause: every range logs and records every name of a drop, also if it lacks the tag. A range needs the record, since a query compares the last operation on each tag between ranges.
+Sending each range only its own names would change that protocol, and was not built. In `DropCostTest`, `dropOfLongNamesSendsNoCopyOfThemPerRange` and `dropOfARetentionRuleSendsNoCopyOfItsNamesPerRange` are expected to fail:
+three nodes exchange 8 MB with 3 ranges and 26 MB with 12 for the long names.
