@@ -27,6 +27,10 @@ final class StringLayoutCheck {
     private static final Pattern COMMON_NOUN = Pattern.compile("(?i)(name|" + ENTITY_NAMES + ")s?");
     private static final Pattern VALUE_WORD = Pattern.compile("^[0-9]|@");
 
+    /** A date with an optional time, an email address without angle brackets, or a UUID or hash. */
+    private static final Pattern COMPLETE_VALUE = Pattern.compile(
+            "([0-9]{4}([-/.][0-9]{1,2}){2}|([0-9]{1,2}[-/.]){2}[0-9]{4})(T.*)?|[^<@]+@[^>@]+|[-0-9a-fA-F]{32,}");
+
     private static final Pattern CSV_SYNTAX = Pattern.compile("[,;]|^\\h*\".*\"\\h*$");
     private static final Pattern SEPARATOR = Pattern.compile("[,;|]");
 
@@ -77,7 +81,7 @@ final class StringLayoutCheck {
     }
 
     /** Checks the first lines of a list without a header. */
-    static void checkPlainList(List<String> lines) throws InvalidImportException {
+    static void checkPlainList(List<String> lines, TableUsage usage) throws InvalidImportException {
         List<String> values = lines.stream().filter(line -> !line.isBlank()).toList();
         if (values.isEmpty()) {
             return;
@@ -108,6 +112,28 @@ final class StringLayoutCheck {
         if (StructuredText.isStructured(values) || hasSpaceSeparatedHeader(values)) {
             throw createStructuredTextError(lines.indexOf(first) + 1, first);
         }
+        List<String> rows =
+                values.stream().filter(value -> mayHaveColumns(value, usage)).toList();
+        if (2 * rows.size() > values.size()) {
+            throw new InvalidImportException(
+                    lines.indexOf(rows.getFirst()) + 1,
+                    "the spaces in " + TagNames.describe(rows.getFirst())
+                            + " could separate columns or belong to the ID; write one plain ID per line or, if each line is one ID, "
+                            + (usage.isImport() ? "set the format to ids or " : "")
+                            + "start the input with the header user_id");
+        }
+    }
+
+    /** A list of users has no format to choose, and may be a text export. So it needs more evidence than a space. */
+    private static boolean mayHaveColumns(String line, TableUsage usage) {
+        List<String> words = List.of(line.strip().split("\\h+"));
+        return words.size() > 1
+                && switch (usage) {
+                    case CSV_IMPORT -> true;
+                    case ID_IMPORT -> false;
+                    case USER_DELETION, USER_UNSUPPRESSION ->
+                        words.stream().anyMatch(COMPLETE_VALUE.asMatchPredicate());
+                };
     }
 
     /** An ID such as {@code uid 17} has a number or an address, or repeats its prefix. One such as {@code Guest User} has only nouns. */

@@ -105,7 +105,7 @@ record TableLayout(
         }
         boolean needsHeader = !hasTagParameter || columns.idColumn() != null;
         if (!needsHeader && idType == IdType.STRING) {
-            StringLayoutCheck.checkPlainList(lines);
+            StringLayoutCheck.checkPlainList(lines, usage);
             char separator = usage == TableUsage.CSV_IMPORT ? ',' : '\t';
             return new TableLayout(
                     separator, 0, List.of("user_id"), Set.of(), 0, ABSENT, Map.of(), ABSENT, false, false, idType);

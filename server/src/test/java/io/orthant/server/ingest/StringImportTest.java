@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 class StringImportTest {
@@ -194,11 +193,36 @@ class StringImportTest {
         assertThat(tags).isEqualTo(Map.of("a", userIds, "b", userIds));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ann 2027-01-09\nbob 2027-01-10",
+                "ann 1/9/2027\nbob\ncy 1/10/2027",
+                "ann@example.org 5",
+                "17 550e8400-e29b-41d4-a716-446655440000"
+            })
+    void refusesATableWithSingleSpacesAndNoHeader(String text) throws IOException {
+        for (TableUsage usage :
+                List.of(TableUsage.CSV_IMPORT, TableUsage.USER_DELETION, TableUsage.USER_UNSUPPRESSION)) {
+            assertThatThrownBy(() -> readTable(text, "a", usage))
+                    .hasMessageContainingAll("one plain ID per line", "spaces", "header user_id");
+        }
+
+        readTable(text, "a", TableUsage.ID_IMPORT);
+        readTable("user_id\n" + text, "b", TableUsage.USER_DELETION);
+        Set<String> userIds = Set.of(text.split("\n"));
+        assertThat(tags).isEqualTo(Map.of("a", userIds, "b", userIds));
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void refusesATableWithSingleSpacesAndNoHeader() {
-        assertThatThrownBy(() -> readTable("ann 2027-01-09\nbob 2027-01-10", "a", TableUsage.ID_IMPORT))
-                .hasMessageContaining("one plain ID per line");
+    void needsAFormatOnlyForAnImportWhoseIdsMostlyHaveSpaces() throws IOException {
+        String text = "Ann Lee\nBob <bob@example.org>";
+        assertThatThrownBy(() -> readTable(text, "a", TableUsage.CSV_IMPORT))
+                .hasMessageContaining("set the format to ids");
+
+        readTable(text, "a", TableUsage.USER_DELETION);
+        readTable("Ann Lee\n bob \n", "b", TableUsage.CSV_IMPORT);
+        assertThat(tags).isEqualTo(Map.of("a", Set.of(text.split("\n")), "b", Set.of("Ann Lee", "bob")));
     }
 
     @Test
