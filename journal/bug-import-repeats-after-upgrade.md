@@ -23,8 +23,18 @@ unapplied proposals, and answers `BUSY` until it has applied what it inherited. 
 - A client's own ID `x/import-3` looks like a lane of `x`. If its sequence leaves the remainder 3 by 16, it refuses those imports of `x` whose sequence is at most its own divided by 2^32.
   For a counter, that is sequence 0 only. The releases had the same collision, and skipped batches silently.
 
-**Not fixed.** While a node of 69a9d54 still leads a range or takes the repetition, that node compares only the names that it knows. CHANGELOG.md says to pause imports for that time.
-An upgraded leader could compare an old node's batch with the new lanes. But that batch looks like the update of a client with the ID `x/import-3`, which would get 409 long after any upgrade.
-An old leader cannot be changed. `ImportOrderScenarioTest.repetitionThroughALegacyNodeDoesNotApplyAgain` is expected to fail.
+**The other direction.** An import through an upgraded node, repeated through an old one, applied again too. At first this stayed open, because the old node's batch looks like the update of a client with the ID `x/import-3`.
+An upgraded leader now refuses such a batch with 409 if a new lane of `x` has that sequence or a higher one, and the staging of a replace if `x` itself has. Later steps of a replace are never refused.
+The price is the collision: while `x` has imported within 25 hours, that client gets 409 for sequences with the remainder 3 by 16. The releases skipped data silently in this collision, and the API's manual now names the IDs.
+On real processes with one node of 69a9d54, the repetition of an import and of a replace brought a deleted user back before, and gets 409 now.
+
+**Not fixed.** A leader of 69a9d54 compares only equal names, and cannot be changed. CHANGELOG.md says to pause imports for that time. `LegacyLeaderTest` appends an entry as that leader does, and is expected to fail.
+
+| Option for an old leader | Why not |
+|---|---|
+| Refuse imports on upgraded nodes until all nodes are upgraded | It would close the gap, but nodes do not know one another's releases, least of all that of a stopped node. That is a new mechanism |
+| Also record each import in the 16 old lanes | The check above would take those records for an old import, and refuse the import's own batches and every retry. It also doubles the producers per import |
+| Decide in the state machine | Replicas of the two versions would diverge |
 
 **Tests.** The three cases of `ImportOrderScenarioTest` with a legacy import, batch or replace failed without the fix. The tester's script passes for both releases.
+`repetitionThroughALegacyNodeDoesNotApplyAgain` failed until the other direction was fixed. Two more cases cover a new leader and a replace.

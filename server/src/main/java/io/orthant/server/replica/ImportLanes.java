@@ -68,4 +68,28 @@ public final class ImportLanes {
             return laneSequence % LEGACY_LANE_COUNT == lane && laneSequence >> Integer.SIZE >= request.sequence();
         });
     }
+
+    /** Returns the producer of the import if {@code write} is a batch or the staging of a replace in a legacy lane, or null. */
+    static @Nullable String findLegacyImportProducerId(Write write) {
+        String producerId = write.producerId();
+        int separatorIndex = producerId.lastIndexOf(LEGACY_LANE_SEPARATOR);
+        return separatorIndex >= 0
+                        && (write.operation() instanceof Operation.Update || isReplace(write))
+                        && producerId.endsWith(LEGACY_LANE_SEPARATOR + write.sequence() % LEGACY_LANE_COUNT)
+                ? producerId.substring(0, separatorIndex)
+                : null;
+    }
+
+    /**
+     * The converse of {@link #hasLegacyImport}: returns whether {@code producerId} has an import with the sequence of the one that
+     * {@code legacyWrite} belongs to, or with a higher one. A replace is recorded under the producer itself.
+     */
+    static boolean hasCurrentImport(String producerId, Write legacyWrite, ToLongFunction<String> lastSequences) {
+        long sequence = legacyWrite.sequence() >> Integer.SIZE;
+        return isReplace(legacyWrite)
+                ? lastSequences.applyAsLong(producerId) >= sequence
+                : IntStream.range(0, LANE_COUNT)
+                        .anyMatch(lane -> lastSequences.applyAsLong(toLaneProducerId(producerId, lane)) >> Integer.SIZE
+                                >= sequence);
+    }
 }

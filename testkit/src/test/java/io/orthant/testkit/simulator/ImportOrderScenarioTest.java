@@ -16,7 +16,6 @@ import io.orthant.server.coordinator.write.WriteOptions;
 import io.orthant.server.replica.ImportLanes;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The batches of an import, and saves, among the other requests of their producer. */
 class ImportOrderScenarioTest {
@@ -129,7 +128,6 @@ class ImportOrderScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repetitionThroughALegacyNodeDoesNotApplyAgain() {
         assertThat(awaitOutcome(writes.importBatch(ADD, 0, createOptions(1)))).isEqualTo(SUCCESS);
         assertThat(awaitOutcome(writes.deleteUsers(IdSet.of(7), WriteOptions.withTimeout(Scenario.TIMEOUT))))
@@ -138,6 +136,36 @@ class ImportOrderScenarioTest {
         awaitOutcome(writes.update(ADD, createLegacyOptions(1, 0)));
 
         assertThat(countImportedUsers()).isZero();
+    }
+
+    @Test
+    void legacyBatchIsStaleUnderANewLeaderUnlessItsSequenceExceedsThatOfTheImport() {
+        assertThat(awaitOutcome(writes.importBatch(ADD, 0, createOptions(2)))).isEqualTo(SUCCESS);
+        scenario.getNode("n1").getMachine().killProcess();
+
+        for (long sequence = 1; sequence <= 3; sequence++) {
+            for (long batchIndex : new long[] {0, 27}) {
+                assertThat(awaitOutcome(writes.update(ADD, createLegacyOptions(sequence, batchIndex))))
+                        .isEqualTo(sequence < 3 ? ErrorCode.CONFLICT : SUCCESS);
+            }
+        }
+    }
+
+    @Test
+    void legacyReplaceIsStaleUnlessItsSequenceExceedsThatOfAReplace() {
+        TagCoordinator tags = scenario.getEndpoint().findCore().getTagOperations();
+        TagSet targets = TagSet.ofName("imported");
+        assertThat(awaitOutcome(tags.beginReplacement(targets, createOptions(2))
+                        .thenCompose(
+                                replacement -> replacement.addMembers(ADD).thenCompose(_ -> replacement.commit()))))
+                .isEqualTo(SUCCESS);
+
+        for (long sequence = 1; sequence <= 3; sequence++) {
+            assertThat(awaitOutcome(tags.beginReplacement(targets, createLegacyOptions(sequence, 0))
+                            .thenCompose(TagReplacement::commit)))
+                    .isEqualTo(sequence < 3 ? ErrorCode.CONFLICT : SUCCESS);
+            assertThat(countImportedUsers()).isEqualTo(sequence < 3 ? 1 : 0);
+        }
     }
 
     private long countImportedUsers() {
