@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -14,6 +15,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A node's credentials. TLS and authentication are on or off together, so that a token never travels in plain text. */
@@ -58,7 +60,20 @@ public final class NodeSecurity {
                         .protocols(NODE_PROTOCOL)
                         .build(),
                 readExpiry(certificate),
-                Files.readString(hashFile).strip());
+                readTokenHash(hashFile));
+    }
+
+    static String readTokenHash(Path file) throws IOException {
+        String hash = new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                .replace("\uFEFF", "")
+                .strip()
+                .toLowerCase(Locale.ROOT);
+        if (!hash.matches("[0-9a-f]{64}")) {
+            throw new IllegalArgumentException(
+                    file
+                            + " must hold a SHA-256 hash of 64 hexadecimal digits in UTF-8; copy it again from the output of `orthant certificates`");
+        }
+        return hash;
     }
 
     private static Instant readExpiry(File file) throws IOException {
