@@ -50,6 +50,7 @@ final class WriteService {
     private final PendingTagRecords pendingRecords;
     private final TagLockQueue tagLocks;
     private final DuplicateFilter duplicates = new DuplicateFilter();
+    private final PendingUpdates pendingUpdates = new PendingUpdates();
 
     WriteService(
             Environment environment,
@@ -151,7 +152,7 @@ final class WriteService {
         } else if (write.operation() instanceof Operation.ChangeTags(TagStep.Begin begin)) {
             replica.proposeWrite(write, pendingRecords.reserveOperation(begin.operation(), callback));
         } else {
-            replica.proposeWrite(write, callback);
+            pendingUpdates.proposeWrite(write, callback, replica::proposeWrite);
         }
     }
 
