@@ -13,4 +13,4 @@
 **Tests.** `HttpServerTest.slowBodyAndSmallStalledBodyAreNotEvicted` failed without the fix. `smallStalledBodiesAreEvictedIfTheyFillTheBudgetTogether` covers the other side.
 The first version of the former hung when it failed, because its open channels kept their reservations.
 
-**Cost.** A large body that arrives at 1 KiB/s keeps its memory. A request that needs nearly the whole budget gets 429 beside a small stalled body, as beside any other request.
+**Cost.** A large body that arrives at 1 KiB/s keeps its memory. A request that needs nearly the whole budget gets 429 beside a small stalled body, as beside any other request, until [a later fix](bug-small-stalled-body-blocks-large-update.md).

@@ -43,7 +43,7 @@ A save, which otherwise took 0.5 s, passed its timeout of 5 s and started over e
 In the fourth, the replication lane carried 1.2 GB in 30 s of overload instead of 5.6. But refused parts were retried 4,500 times a second, and one node logged 1.1 GB in a minute, over five times the usual; I did not find out why.
 No run ended, so no count of the reference workload was checked.
 
-**Not fixed:** once three nodes lack the cores for such a peak, repeated saves, resent updates and snapshots keep the overload going.
+**Not fixed:** once three nodes lack the cores for such a peak, repeated saves, resent updates and snapshots keep the overload going. A later fix covers [the resends of pending updates](bug-retries-sustain-overload.md).
 
 A fifth run, at 003cfac3, had twelve cores and the full 500,000 updates/s, and passed ([figures](../docs/fault-testing.md#the-soak-test)). Its nodes used 3.5 cores on average, and grew to 1.28 billion pairs in 20 ranges.
 The daily tags had 19,303 checks without a violation, after 301,980 deletions. So the recorded failure from minute 36 on no longer shows on a machine of its size. Six cores were not tried again.
