@@ -46,7 +46,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,7 +116,7 @@ public final class BackupCoordinator {
             directory.createDirectory();
             try {
                 AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
-                List<FileEntry> files = runRounds(name, (interval, _) -> assignWrites(interval, version));
+                List<FileEntry> files = runRounds(name, new HashSet<>(), interval -> assignWrites(interval, version));
                 Manifest manifest = new Manifest(
                         Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, view.getIdType(), files);
                 manifest.checkTiling();
@@ -140,7 +139,8 @@ public final class BackupCoordinator {
     /** Checks the manifest, and the checksum and content of every file. */
     public BackupSummary verifyBackup(String name) {
         BackupDirectory directory = new BackupDirectory(root, name);
-        return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> verifyFiles(name, directory.readManifest()));
+        return translateFailures(
+                name, ErrorCode.INVALID_REQUEST, () -> verifyFiles(name, directory.readManifest(), new HashSet<>()));
     }
 
     /**
@@ -225,15 +225,17 @@ public final class BackupCoordinator {
         }
     }
 
-    private BackupSummary verifyFiles(String name, Manifest manifest) throws IOException {
-        processFiles(name, manifest, VerifyTask::new);
+    private BackupSummary verifyFiles(String name, Manifest manifest, Set<String> failedNodeIds) throws IOException {
+        processFiles(name, manifest, failedNodeIds, VerifyTask::new);
         return manifest.createSummary(name);
     }
 
     /** Spreads one task per file over the running nodes, avoiding those whose tasks were interrupted. */
-    private void processFiles(String name, Manifest manifest, Function<FileEntry, Task> createTask) throws IOException {
+    private void processFiles(
+            String name, Manifest manifest, Set<String> failedNodeIds, Function<FileEntry, Task> createTask)
+            throws IOException {
         AtomicInteger nextNodeIndex = new AtomicInteger();
-        runRounds(name, (interval, failedNodeIds) -> {
+        runRounds(name, failedNodeIds, interval -> {
             List<String> nodeIds = view.getNodes().stream()
                     .filter(node -> node.state().isRunning() && !failedNodeIds.contains(node.nodeId()))
                     .map(NodeInfo::nodeId)
@@ -252,16 +254,16 @@ public final class BackupCoordinator {
     }
 
     /** Runs tasks until their files cover the ID space; each round assigns what the previous one left undone. */
-    private List<FileEntry> runRounds(String name, BiFunction<IdInterval, Set<String>, List<Assignment>> assignTasks)
+    private List<FileEntry> runRounds(
+            String name, Set<String> failedNodeIds, Function<IdInterval, List<Assignment>> assignTasks)
             throws IOException {
         List<FileEntry> files = new ArrayList<>();
-        Set<String> failedNodeIds = new HashSet<>();
         List<IdInterval> remaining = List.of(IdInterval.ALL);
         for (int round = 1; !remaining.isEmpty(); round++) {
             Map<Assignment, CompletableFuture<TaskStatus>> results = new LinkedHashMap<>();
             try {
                 for (IdInterval interval : remaining) {
-                    for (Assignment assignment : assignTasks.apply(interval, failedNodeIds)) {
+                    for (Assignment assignment : assignTasks.apply(interval)) {
                         results.put(assignment, tasks.runTask(assignment.nodeId(), name, assignment.task()));
                     }
                 }
@@ -324,6 +326,9 @@ public final class BackupCoordinator {
         private final String name;
         private final Manifest manifest;
 
+        /** Shared by verification and loading, so that a hung mount costs a restore only one timeout. */
+        private final Set<String> failedNodeIds = new HashSet<>();
+
         StoredBackup(String name, Manifest manifest) {
             this.name = name;
             this.manifest = manifest;
@@ -338,14 +343,14 @@ public final class BackupCoordinator {
 
         @Override
         public CompletableFuture<?> verifyBackup() {
-            return runOnOwnThread(() -> verifyFiles(name, manifest));
+            return runOnOwnThread(() -> verifyFiles(name, manifest, failedNodeIds));
         }
 
         @Override
         public CompletableFuture<?> loadBackup(long epoch) {
             return runOnOwnThread(() -> {
                 splitForUsers(manifest);
-                processFiles(name, manifest, file -> new RestoreTask(file, epoch));
+                processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch));
                 ContentCounts restored = countContent();
                 if (!restored.equals(manifest.sumCounts())) {
                     throw new OrthantException(
@@ -368,11 +373,14 @@ public final class BackupCoordinator {
     }
 
     /** @param fileErrorCode the code for a file that cannot be written, or is missing or damaged */
-    private static BackupSummary translateFailures(String name, ErrorCode fileErrorCode, BackupOperation operation) {
+    private BackupSummary translateFailures(String name, ErrorCode fileErrorCode, BackupOperation operation) {
         try {
             return operation.executeOperation();
         } catch (CompletionException e) {
             throw OrthantException.from(e);
+        } catch (DirectoryTimeoutException e) {
+            throw new OrthantException(
+                    ErrorCode.TIMEOUT, "backup " + name + ": node " + environment.nodeId() + ": " + e.getMessage(), e);
         } catch (IOException e) {
             throw new OrthantException(
                     fileErrorCode,

@@ -16,6 +16,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -40,8 +41,14 @@ final class BackupDirectory {
      */
     private final Path draftPath;
 
+    private final FileCallExecutor calls;
+
     /** @param root the node's configured backup directory */
     BackupDirectory(@Nullable Path root, String name) {
+        this(root, name, FileCallExecutor.DEFAULT_TIMEOUT);
+    }
+
+    BackupDirectory(@Nullable Path root, String name, Duration callTimeout) {
         if (root == null) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST, "no backup directory is configured; start every node with --backup-dir");
@@ -54,45 +61,52 @@ final class BackupDirectory {
         }
         path = root.resolve(name);
         draftPath = path.resolve("manifest-" + UUID.randomUUID() + ".tmp");
+        calls = new FileCallExecutor(path, callTimeout);
+    }
+
+    /** Returns the executor for the calls on a channel from {@link #createFile}. */
+    FileCallExecutor getCallExecutor() {
+        return calls;
     }
 
     /** Creates the directory, readable only by this user since it will hold personal data. */
     void createDirectory() throws IOException {
         try {
-            PrivateFiles.createDirectory(path);
-            PrivateFiles.openFile(draftPath, CREATE_NEW, WRITE).close();
+            calls.executeAction(() -> PrivateFiles.createDirectory(path));
+            calls.executeAction(
+                    () -> PrivateFiles.openFile(draftPath, CREATE_NEW, WRITE).close());
             if (!listFiles().equals(List.of(draftPath))) {
-                Files.deleteIfExists(draftPath);
+                calls.executeAction(() -> Files.deleteIfExists(draftPath));
                 throw new FileAlreadyExistsException(path.toString());
             }
         } catch (FileAlreadyExistsException e) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
                     "backup " + path.getFileName() + " already exists"
-                            + (Files.exists(path.resolve(MANIFEST)) ? "" : ", in progress or incomplete")
+                            + (checkExists(path.resolve(MANIFEST)) ? "" : ", in progress or incomplete")
                             + "; choose another name",
                     e);
         }
     }
 
     FileChannel createFile(String fileName) throws IOException {
-        return PrivateFiles.openFile(resolveFile(fileName), CREATE_NEW, WRITE);
+        return calls.executeCall(() -> PrivateFiles.openFile(resolveFile(fileName), CREATE_NEW, WRITE));
     }
 
     InputStream openFile(String fileName) throws IOException {
-        return Files.newInputStream(resolveFile(fileName), NOFOLLOW_LINKS);
+        return calls.wrapStream(calls.executeCall(() -> Files.newInputStream(resolveFile(fileName), NOFOLLOW_LINKS)));
     }
 
     long getFileSize(String fileName) throws IOException {
-        return Files.size(resolveFile(fileName));
+        return calls.executeCall(() -> Files.size(resolveFile(fileName)));
     }
 
     Manifest readManifest() throws IOException {
-        if (!Files.exists(path.resolve(MANIFEST))) {
+        if (!checkExists(path.resolve(MANIFEST))) {
             throw new OrthantException(
                     ErrorCode.NOT_FOUND,
                     "backup " + path.getFileName()
-                            + (Files.exists(path) ? " is incomplete: it has no " + MANIFEST : " does not exist"));
+                            + (checkExists(path) ? " is incomplete: it has no " + MANIFEST : " does not exist"));
         }
         try (InputStream input = openFile(MANIFEST)) {
             return Manifest.parse(input.readNBytes(MAX_MANIFEST_BYTES));
@@ -103,40 +117,48 @@ final class BackupDirectory {
     void writeManifest(Manifest manifest) throws IOException {
         deleteFilesExcept(
                 manifest.files().stream().map(Manifest.FileEntry::name).collect(Collectors.toSet()));
-        try (FileChannel channel = PrivateFiles.openFile(draftPath, WRITE)) {
-            Channels.newOutputStream(channel).write(manifest.toJson());
-            channel.force(true);
-        }
-        PrivateFiles.syncPath(path);
-        Files.move(draftPath, path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
-        PrivateFiles.syncPath(path);
+        calls.executeAction(() -> {
+            try (FileChannel channel = PrivateFiles.openFile(draftPath, WRITE)) {
+                Channels.newOutputStream(channel).write(manifest.toJson());
+                channel.force(true);
+            }
+        });
+        calls.executeAction(() -> PrivateFiles.syncPath(path));
+        calls.executeAction(() -> Files.move(draftPath, path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE));
+        calls.executeAction(() -> PrivateFiles.syncPath(path));
     }
 
     /** Removes a directory that {@link #createDirectory()} made for a backup that then failed. */
     void deleteDirectory() throws IOException {
         deleteFilesExcept(Set.of());
-        Files.delete(draftPath);
-        Files.delete(path);
+        calls.executeAction(() -> Files.delete(draftPath));
+        calls.executeAction(() -> Files.delete(path));
     }
 
     /** Range files have random names, so those that were listed while this object owned the directory are its own. */
     private void deleteFilesExcept(Set<String> keptNames) throws IOException {
         List<Path> files = listFiles();
-        if (!Files.exists(draftPath)) {
+        if (!checkExists(draftPath)) {
             throw new IOException(path + " was deleted while this backup was written");
         }
         for (Path file : files) {
             if (!file.equals(draftPath)
                     && !keptNames.contains(file.getFileName().toString())) {
-                Files.deleteIfExists(file);
+                calls.executeAction(() -> Files.deleteIfExists(file));
             }
         }
     }
 
     private List<Path> listFiles() throws IOException {
-        try (Stream<Path> files = Files.list(path)) {
-            return files.toList();
-        }
+        return calls.executeCall(() -> {
+            try (Stream<Path> files = Files.list(path)) {
+                return files.toList();
+            }
+        });
+    }
+
+    private boolean checkExists(Path file) throws IOException {
+        return calls.executeCall(() -> Files.exists(file));
     }
 
     private Path resolveFile(String fileName) throws IOException {

@@ -70,6 +70,11 @@ final class BackupWorker {
     /** A {@link LocateTask} has a short timeout, so it must not wait behind the files of another command. */
     private final ThreadPoolExecutor lookupThread;
 
+    private final Duration callTimeout;
+
+    /** Replaced at each timeout. The tasks that were queued before it end without waiting for a timeout each. */
+    private volatile @Nullable DirectoryTimeoutException lastTimeout;
+
     /** Owned by the event loop. */
     private final Map<Long, Execution> executions = new HashMap<>();
 
@@ -78,7 +83,10 @@ final class BackupWorker {
         private long requestedNanos;
         private volatile boolean isAbandoned;
 
-        Execution(long taskId) {
+        private final @Nullable DirectoryTimeoutException previousTimeout;
+
+        Execution(long taskId, @Nullable DirectoryTimeoutException previousTimeout) {
+            this.previousTimeout = previousTimeout;
             status = new TaskStatus(taskId, State.RUNNING, null, "");
         }
 
@@ -97,6 +105,19 @@ final class BackupWorker {
             WriteCoordinator writes,
             ClusterAdmin admin,
             @Nullable Path root) {
+        this(environment, transport, view, queries, writes, admin, root, FileCallExecutor.DEFAULT_TIMEOUT);
+    }
+
+    BackupWorker(
+            Environment environment,
+            Transport transport,
+            ClusterView view,
+            QueryCoordinator queries,
+            WriteCoordinator writes,
+            ClusterAdmin admin,
+            @Nullable Path root,
+            Duration callTimeout) {
+        this.callTimeout = callTimeout;
         this.environment = environment;
         this.transport = transport;
         this.view = view;
@@ -140,7 +161,7 @@ final class BackupWorker {
     }
 
     private Execution startExecution(String nodeId, TaskRequest request) {
-        Execution execution = new Execution(request.taskId());
+        Execution execution = new Execution(request.taskId(), lastTimeout);
         executions.put(request.taskId(), execution);
         scheduleExpiry(execution);
         RangeVersion pinned = request.task() instanceof WriteTask write ? queries.takePinnedVersion(write.pin()) : null;
@@ -196,7 +217,11 @@ final class BackupWorker {
         long taskId = request.taskId();
         try {
             execution.checkNotAbandoned();
-            BackupDirectory directory = new BackupDirectory(root, request.backupName());
+            DirectoryTimeoutException timeout = lastTimeout;
+            if (timeout != null && !timeout.equals(execution.previousTimeout)) {
+                return createTimeoutStatus(request, timeout);
+            }
+            BackupDirectory directory = new BackupDirectory(root, request.backupName(), callTimeout);
             FileEntry file = switch (request.task()) {
                 case WriteTask task -> writeFile(directory, task.pin().interval(), version, execution);
                 case VerifyTask task -> {
@@ -212,6 +237,12 @@ final class BackupWorker {
             return new TaskStatus(taskId, State.DONE, file, "");
         } catch (CancellationException | UnreadableTagException e) {
             return new TaskStatus(taskId, State.INTERRUPTED, null, String.valueOf(e.getMessage()));
+        } catch (DirectoryTimeoutException e) {
+            // The call of an abandoned task may hang on a mount that has been replaced since.
+            if (!execution.isAbandoned) {
+                lastTimeout = e;
+            }
+            return createTimeoutStatus(request, e);
         } catch (NoSuchFileException e) {
             return new TaskStatus(taskId, State.FAILED, null, "file " + e.getFile() + " is missing");
         } catch (IOException e) {
@@ -228,6 +259,12 @@ final class BackupWorker {
                     null,
                     failure.getDetail());
         }
+    }
+
+    /** Any node can read a file, but a repeated {@link WriteTask} would go to the same leader. */
+    private static TaskStatus createTimeoutStatus(TaskRequest request, DirectoryTimeoutException timeout) {
+        State state = request.task() instanceof WriteTask ? State.FAILED : State.INTERRUPTED;
+        return new TaskStatus(request.taskId(), state, null, String.valueOf(timeout.getMessage()));
     }
 
     private static FileEntry writeFile(

@@ -15,6 +15,7 @@ import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.runtime.SlicedThread;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -81,22 +82,28 @@ public final class RangeFile {
             BatchHandler observer)
             throws IOException {
         MessageDigest digest = Checksums.createSha256();
-        try (FileChannel channel = directory.createFile(fileName)) {
+        FileCallExecutor calls = directory.getCallExecutor();
+        FileChannel channel = directory.createFile(fileName);
+        try (Closeable _ = () -> calls.closeFile(channel)) {
             DataOutputStream output =
                     new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), digest));
-            output.writeLong(MAGIC);
+            calls.executeAction(() -> output.writeLong(MAGIC));
             ContentCounts counts = encodeBatches(version, interval, batch -> {
                 observer.handleBatch(batch);
-                output.writeInt(batch.getBytes().length);
-                output.write(batch.getBytes());
+                byte[] bytes = batch.getBytes();
+                calls.executeAction(() -> {
+                    output.writeInt(bytes.length);
+                    output.write(bytes);
+                });
                 // One sync of the whole file would queue ahead of the log's for seconds.
-                channel.force(false);
-                SlicedThread.chargeBytes(batch.getBytes().length);
+                calls.executeAction(() -> channel.force(false));
+                SlicedThread.chargeBytes(bytes.length);
             });
-            output.writeInt(0);
-            channel.force(true);
+            calls.executeAction(() -> output.writeInt(0));
+            calls.executeAction(() -> channel.force(true));
+            long byteCount = calls.executeCall(channel::size);
             String sha256 = HexFormat.of().formatHex(digest.digest());
-            return new FileEntry(fileName, interval.firstId(), interval.getToId(), channel.size(), sha256, counts);
+            return new FileEntry(fileName, interval.firstId(), interval.getToId(), byteCount, sha256, counts);
         }
     }
 
