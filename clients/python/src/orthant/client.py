@@ -24,6 +24,7 @@ from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._part_spool import hold_back_parts
 from ._producers import get_producer_pool
+from ._text import convert_to_text
 from .errors import (
     ConflictError,
     ConnectError,
@@ -120,7 +121,7 @@ class Client:
     ) -> int:
         """Return the exact number of users that match."""
         fields = _encode_options(from_id, to_id, allow_unknown_tags)
-        return int(self._query("/v1/count", Kind.COUNT, expression=str(expression), **fields)["count"])
+        return int(self._query("/v1/count", Kind.COUNT, expression=convert_to_text(expression), **fields)["count"])
 
     def count_all(
         self,
@@ -161,7 +162,7 @@ class Client:
         """Count an audience's users in the tags with ``prefix``, in ``tags``, or in all tags."""
         fields = _encode_options(from_id, to_id, allow_unknown_tags)
         fields.update(prefix=prefix, tags=None if tags is None else _list_tag_names(tags), top=top)
-        response = self._query("/v1/breakdown", Kind.SCAN, expression=str(expression), **fields)
+        response = self._query("/v1/breakdown", Kind.SCAN, expression=convert_to_text(expression), **fields)
         return Breakdown(response["count"], {item["tag"]: item["count"] for item in response["tags"]})
 
     def get_id_type(self) -> Literal["integer", "string"]:
@@ -171,6 +172,7 @@ class Client:
 
     def list_tags(self, prefix: str = "") -> dict[str, int]:
         """Return the size of every tag that starts with ``prefix``, by name."""
+        prefix = _convert_name("prefix", prefix)
         parameters = {"prefix": prefix, "limit": _TAGS_PER_PAGE, "timeout_ms": _to_millis(self._timeout)}
         counts: dict[str, int] = {}
         while True:
@@ -191,7 +193,7 @@ class Client:
     ) -> UserPage:
         """Return one page of matching user IDs."""
         fields = _encode_options(from_id, to_id, allow_unknown_tags)
-        response = self._query("/v1/users", Kind.SCAN, expression=str(expression), limit=limit, **fields)
+        response = self._query("/v1/users", Kind.SCAN, expression=convert_to_text(expression), limit=limit, **fields)
         return UserPage(response["user_ids"], response["next_id"])
 
     def iterate_users(
@@ -211,9 +213,9 @@ class Client:
         has_output = False
         for attempt_count in itertools.count(1):
             try:
-                plan = self._query("/v1/export/plan", Kind.SCAN, expression=str(expression), **fields)
+                plan = self._query("/v1/export/plan", Kind.SCAN, expression=convert_to_text(expression), **fields)
                 has_strings = plan.get("id_type") == "string"
-                parts = self._fetch_parts(str(expression), _adapt_plan(plan, fields, attempt_count))
+                parts = self._fetch_parts(convert_to_text(expression), _adapt_plan(plan, fields, attempt_count))
                 for part in hold_back_parts(parts):
                     has_output = True
                     yield from (line[:-1].decode() for line in part) if has_strings else map(int, part)
@@ -238,7 +240,9 @@ class Client:
         with tempfile.TemporaryDirectory(prefix=".orthant-export-", dir=target.parent) as directory:
             partial_file = Path(directory, "partial")
             partial_file.touch(0o600)
-            self._write_parts(str(expression), _encode_options(from_id, to_id, allow_unknown_tags), partial_file)
+            self._write_parts(
+                convert_to_text(expression), _encode_options(from_id, to_id, allow_unknown_tags), partial_file
+            )
             partial_file.replace(target)
 
     def add_users(self, tag: str, user_ids: Iterable[SupportsIndex | str]) -> int:
@@ -277,19 +281,19 @@ class Client:
         if Path(path).exists() and not Path(path).is_file():
             raise ValueError(f"path {str(path)!r} is not a regular file")
         parameters: dict[str, object] = {
-            "format": format or "csv",
+            "format": convert_to_text(format or "csv"),
             "timeout_ms": _to_millis(self._write_timeout),
         }
         if tag is not None:
-            parameters["tag"] = tag
+            parameters["tag"] = tag = _convert_name("tag", tag)
         if replace:
             parameters["mode"] = "replace"
         if allow_empty:
             parameters["allow_empty"] = "true"
         if id_column is not None:
-            parameters["id_column"] = id_column
+            parameters["id_column"] = _convert_name("id_column", id_column)
         if column_list := tag_columns if isinstance(tag_columns, str) else ",".join(tag_columns):
-            parameters["tag_columns"] = column_list
+            parameters["tag_columns"] = convert_to_text(column_list)
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
         with get_producer_pool().lend_import_producer(Path(path), tag, replace) as producer:
             target = f"/v1/import?{urlencode({**parameters, **asdict(producer)})}"
@@ -300,8 +304,9 @@ class Client:
 
     def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""
+        text = convert_to_text(expression)
         response = self._write(
-            "/v1/tags/save", Kind.BULK_WRITE, tag=tag, expression=str(expression), allow_unknown_tags=allow_unknown_tags
+            "/v1/tags/save", Kind.BULK_WRITE, tag=tag, expression=text, allow_unknown_tags=allow_unknown_tags
         )
         _warn_of_empty_tags(response, stacklevel=3)
         return int(response["count"])
@@ -507,7 +512,7 @@ def _list_texts(items: Iterable[Expression | str]) -> list[str]:
     if isinstance(items, str):
         raise TypeError(f"expected a list, but got the string {items!r}")
     _refuse_table("the list", items)
-    return [str(item) for item in items]
+    return [convert_to_text(item) for item in items]
 
 
 def _list_tag_names(tags: Iterable[str]) -> list[str]:
@@ -517,6 +522,13 @@ def _list_tag_names(tags: Iterable[str]) -> list[str]:
     if any(isinstance(name, Expression | Prefix | TagRange) for name in names):
         raise TypeError("tags must contain tag names as strings, but contains an expression")
     return _list_texts(names)
+
+
+def _convert_name(parameter: str, name: object) -> str:
+    """Return the text of a URL parameter. The quotes of an expression would become part of it."""
+    if isinstance(name, Expression | Prefix | TagRange):
+        raise TypeError(f"{parameter} must be a string, but is the expression {name!r}")
+    return name.decode() if isinstance(name, bytes) else convert_to_text(name)
 
 
 def _refuse_table(name: str, items: object) -> None:

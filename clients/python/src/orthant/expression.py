@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import NoReturn
 
+from ._text import convert_to_text
+
 
 class _Precedence(IntEnum):
     OR = 1
@@ -43,7 +45,7 @@ class Expression:
         raise TypeError("combine expressions with &, | and ~, not with and, or and not")
 
     def __str__(self) -> str:
-        return self.text
+        return convert_to_text(self.text)
 
     def __repr__(self) -> str:
         return f"Expression({self.text!r})"
@@ -54,7 +56,7 @@ class Expression:
 
     def _render(self, context: _Precedence) -> str:
         # The server limits the depth of parentheses, so a long chain must not nest them.
-        return self.text if self._precedence >= context else f"({self.text})"
+        return str(self) if self._precedence >= context else f"({self})"
 
 
 @dataclass(frozen=True)
