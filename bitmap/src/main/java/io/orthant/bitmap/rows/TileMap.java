@@ -78,6 +78,11 @@ final class TileMap {
         return contents.length;
     }
 
+    /** Returns the Java heap of the arrays. */
+    long getByteCount() {
+        return (long) contents.length * (Long.BYTES + Integer.BYTES) + (long) chunks.length * Long.BYTES;
+    }
+
     int getDirectTileCount() {
         return chunks.length;
     }

@@ -23,6 +23,9 @@ public final class SegmentFile {
     /** "ORSG" in little-endian order. */
     private static final int MAGIC = 0x4753524F;
 
+    /** The offset of an index entry, and the reference, header and padding of its name. */
+    private static final int INDEX_ENTRY_BYTES = 32;
+
     private final InputFile input;
     private final VerifiedFile file;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -38,6 +41,8 @@ public final class SegmentFile {
 
     /** The offsets of those records, and the end of the last record. */
     private final long[] indexOffsets;
+
+    private final long heapBytes;
 
     private SegmentFile(String name, InputFile input) throws IOException {
         this.input = input;
@@ -63,6 +68,11 @@ public final class SegmentFile {
             indexOffsets[index] = summary.readVarint();
         }
         indexOffsets[indexNames.length] = dictionaryOffset;
+        heapBytes = file.getFileBytes()
+                - file.getContentBytes()
+                + Arrays.stream(indexNames)
+                        .mapToLong(indexName -> INDEX_ENTRY_BYTES + indexName.length)
+                        .sum();
     }
 
     /** Reads the checksums and the index, and returns the file with one reference. Takes over {@code input}. */
@@ -90,6 +100,11 @@ public final class SegmentFile {
     /** Returns about the size that the file would have without runs. The time to load or rewrite it depends on that. */
     public long getExpandedByteCount() {
         return expandedByteCount;
+    }
+
+    /** Returns the Java heap of the checksums and the index. */
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     /** Returns a checksum of the whole content, without reading it. */

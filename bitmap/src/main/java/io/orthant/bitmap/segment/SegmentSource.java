@@ -5,6 +5,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.EditSequence;
+import io.orthant.bitmap.storage.HeapFootprint;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
@@ -74,6 +75,19 @@ public final class SegmentSource implements TagSource {
         return new StoredTag(
                 new RowSet(rows.getPartCount(), index -> readReporting(key, () -> rows.readPart(index))),
                 EditSequence.EMPTY);
+    }
+
+    @Override
+    public long addIndexesTo(HeapFootprint footprint) {
+        // Most versions share the whole source, which spares the lookup of each file.
+        if (footprint.addPart(this, 1) == 0) {
+            return 0;
+        }
+        long byteCount = 0;
+        for (SegmentFile file : files) {
+            byteCount += footprint.addPart(file, file.getHeapBytes());
+        }
+        return byteCount;
     }
 
     @Override

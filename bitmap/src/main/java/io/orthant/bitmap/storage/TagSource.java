@@ -5,6 +5,9 @@ public interface TagSource {
     /** Returns the verified content of a saved tag, or throws {@link UnreadableTagException}. */
     StoredTag readTag(TagKey key);
 
+    /** Adds the Java heap of the files' indexes and checksums to {@code footprint}, and returns the bytes that are new to it. */
+    long addIndexesTo(HeapFootprint footprint);
+
     void retain();
 
     void release();

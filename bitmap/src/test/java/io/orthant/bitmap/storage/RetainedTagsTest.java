@@ -11,6 +11,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,7 +56,9 @@ class RetainedTagsTest {
     void holdsNoHeapForOtherTags() {
         RangeVersion retained = retainAudience();
 
-        assertThat(new HeapFootprint().addVersion(retained)).isLessThan(1_000);
+        HeapFootprint footprint = new HeapFootprint();
+        Objects.requireNonNull(store.getSource()).addIndexesTo(footprint);
+        assertThat(footprint.addVersion(retained)).isLessThan(1_000);
         assertThat(count(retained, "audience")).isEqualTo(MEMBER_COUNT + 2);
         assertThat(retained.hasTag("other19999")).isFalse();
     }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.storage.HeapFootprint;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Message;
@@ -49,6 +50,9 @@ public final class PinTable {
     /** In order of expiry. */
     private final LinkedHashMap<Long, Pin> pinsById = new LinkedHashMap<>();
 
+    /** The version of each interval that was pinned last, while it stays pinned. */
+    private final Map<IdInterval, RangeVersion> lastVersions = new HashMap<>();
+
     private int versionCount;
     private long unmeasuredBytes;
 
@@ -77,6 +81,13 @@ public final class PinTable {
 
     /** Takes over a reference to {@code version}. */
     void pinVersion(long pinId, PinnedVersion key, RangeVersion version) {
+        HeapFootprint footprint = new HeapFootprint();
+        RangeVersion lastVersion = lastVersions.put(key.interval(), version);
+        if (lastVersion != null) {
+            // Charging these shared parts again could cause several measurements for each query.
+            footprint.addRowsAndFiles(lastVersion);
+        }
+        unmeasuredBytes += footprint.addVersion(version);
         RangeVersion replaced =
                 pinsById.computeIfAbsent(pinId, _ -> new Pin()).versions.put(key, version);
         if (replaced == null) {
@@ -84,7 +95,6 @@ public final class PinTable {
         } else {
             replaced.release();
         }
-        unmeasuredBytes += new HeapFootprint().addVersion(version);
         renewPin(pinId);
         evictPins();
         if (unmeasuredBytes > heapLimitBytes / UNMEASURED_DIVISOR) {
@@ -105,6 +115,7 @@ public final class PinTable {
         RangeVersion version = pin == null ? null : pin.versions.remove(key);
         if (version != null) {
             versionCount--;
+            lastVersions.remove(key.interval(), version);
         }
         return version;
     }
@@ -122,6 +133,7 @@ public final class PinTable {
         Pin pin = pinsById.remove(pinId);
         if (pin != null) {
             versionCount -= pin.versions.size();
+            pin.versions.forEach((key, version) -> lastVersions.remove(key.interval(), version));
             environment
                     .workers()
                     .execute(Workers.Priority.WRITE, () -> pin.versions.values().forEach(RangeVersion::release));
