@@ -324,19 +324,32 @@ public final class QueryCoordinator {
 
     private <T> CompletableFuture<T> submitResult(
             boolean isLarge, ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
-        return isLarge ? submitWithPermit(largeResults, options, reader) : submitRequest(options, false, reader);
+        if (!isLarge) {
+            return submitRequest(options, false, reader);
+        }
+        // A query of an unavailable range must fail before it takes a permit that queries of other ranges need (P4).
+        Job probe = new Job(Job.Kind.CHECK_TAGS, List.of(), 0, Job.NO_PIN);
+        return submitRequest(
+                options,
+                false,
+                context -> context.runJob(probe, options.interval(), Query.Mode.ITEMIZED)
+                        .thenCompose(_ -> runWithPermit(largeResults, context, reader)));
     }
 
     private <T> CompletableFuture<T> submitWithPermit(
             AsyncSemaphore permits, ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
-        return submitRequest(options, false, context -> {
-            CompletableFuture<ReadContext> permit = new CompletableFuture<>();
-            permits.acquirePermit(options.clientId(), () -> permit.complete(context));
-            return permit.thenCompose(_ -> context.hasEnded()
-                            ? CompletableFuture.failedFuture(context.createTimeout())
-                            : reader.apply(context))
-                    .whenComplete((_, _) -> loop.execute(() -> permits.releasePermit(options.clientId())));
-        });
+        return submitRequest(options, false, context -> runWithPermit(permits, context, reader));
+    }
+
+    private <T> CompletableFuture<T> runWithPermit(
+            AsyncSemaphore permits, ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
+        long clientId = context.options().clientId();
+        CompletableFuture<ReadContext> permit = new CompletableFuture<>();
+        permits.acquirePermit(clientId, () -> permit.complete(context));
+        return permit.thenCompose(_ -> context.hasEnded()
+                        ? CompletableFuture.failedFuture(context.createTimeout())
+                        : reader.apply(context))
+                .whenComplete((_, _) -> loop.execute(() -> permits.releasePermit(clientId)));
     }
 
     private <T> CompletableFuture<T> submitRequest(
