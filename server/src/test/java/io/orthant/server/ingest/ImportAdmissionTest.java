@@ -64,6 +64,18 @@ class ImportAdmissionTest {
         importBesideStalledUploads(512 << 20, 3L << 29, 3);
     }
 
+    /** An import that waits for a stalled range has read its whole body, and its upload is not closed. */
+    @Test
+    @ExpectedToFail(value = "an import holds its permit until its batches end", withExceptions = OrthantException.class)
+    void importRunsBesideImportsThatWaitForAStalledRange() throws IOException {
+        ImportAdmission admission = createAdmission(256 << 20, 3L << 30);
+        for (int uploadId = 0; uploadId < 2; uploadId++) {
+            assertThat(admitBody(admission, uploadId, BODY)).hasBinaryContent(BODY);
+        }
+
+        assertThat(admitBody(admission, 2, BODY)).hasBinaryContent(BODY);
+    }
+
     @Test
     void failedDeletionOfTheBodyFileDoesNotFailAFinishedImport() throws IOException {
         ImportAdmission admission = createAdmission(192 << 20, 3L << 30);
