@@ -17,6 +17,6 @@
 It refused a replace that fits, which is worse than the bug. The likely cause, by reading: all ranges need the same names, so a leader that has yet to store them charges them against the free space of a node that already has.
 The check also scans the prefix on the event loop, per range and retry.
 
-At 280c2405, counts of another tag took up to 5 s during the replaces in 32 ranges, and some got 504 with 116,000 tags. The three nodes shared four cores of a busy machine; the cause was not examined.
+At 280c2405, counts of another tag took up to 5 s during the replaces in 32 ranges, and some got 504 with 116,000 tags. The three nodes shared four cores of a busy machine. [The cause](bug-retried-count-awaits-apply-backlog.md) is another bug.
 
 **What a fix needs.** One reservation per operation and node before any range stages, in which a name counts once. That is a new step of the staged commit.

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -72,6 +73,7 @@ final class ReadCluster {
     private final boolean isAutomatic;
     private final int zoneCount;
     private final long heapBytes;
+    private final UnaryOperator<Environment> environmentDecorator;
 
     ReadCluster(long seed, int nodeCount, FanOut fanOut) {
         this(seed, nodeCount, fanOut, false, 0);
@@ -83,6 +85,18 @@ final class ReadCluster {
     }
 
     ReadCluster(long seed, int nodeCount, FanOut fanOut, boolean isAutomatic, int zoneCount, long heapBytes) {
+        this(seed, nodeCount, fanOut, isAutomatic, zoneCount, heapBytes, UnaryOperator.identity());
+    }
+
+    ReadCluster(
+            long seed,
+            int nodeCount,
+            FanOut fanOut,
+            boolean isAutomatic,
+            int zoneCount,
+            long heapBytes,
+            UnaryOperator<Environment> environmentDecorator) {
+        this.environmentDecorator = environmentDecorator;
         this.heapBytes = heapBytes;
         this.zoneCount = zoneCount;
         this.fanOut = fanOut;
@@ -210,7 +224,7 @@ final class ReadCluster {
 
     private TestNode startNode(SimulatedMachine machine) {
         SimulatedProcess process = machine.startProcess(heapBytes, new SimpleMeterRegistry());
-        Environment environment = process.getEnvironment();
+        Environment environment = environmentDecorator.apply(process.getEnvironment());
         Transport transport = process.getTransport();
         String seed = (nodes.isEmpty() ? machine : nodes.getFirst().machine()).getAddress();
         PlacementOptions options = new PlacementOptions(
