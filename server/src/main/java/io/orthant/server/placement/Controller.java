@@ -143,7 +143,14 @@ final class Controller {
                 && !MetadataKeys.getRemovedValue(report.bootId())
                         .equals(directory.getMetadata().values().get(nodeKey))) {
             // A new node has the name of a removed one.
-            writer.tryPut(nodeKey, null, () -> {});
+            nodes.publishReusedId(report.node());
+            String reuseKey = MetadataKeys.getReuseKey(nodeId);
+            String reuseValue = Long.toString(report.bootId());
+            if (reuseValue.equals(directory.getMetadata().values().get(reuseKey))) {
+                writer.tryPut(nodeKey, null, () -> {});
+            } else {
+                writer.tryPut(reuseKey, reuseValue, () -> {});
+            }
         }
         DirectoryDelta delta = directoryEntryBudget > 0
                 ? directory.createDelta(report.request())

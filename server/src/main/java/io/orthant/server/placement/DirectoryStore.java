@@ -44,6 +44,7 @@ final class DirectoryStore {
     private final Directory directory;
     private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
     private List<String> storedAddresses = List.of();
+    private long storedBootId;
     private long clusterId;
     private long savedSequence;
     private long savedMembershipVersion;
@@ -69,6 +70,7 @@ final class DirectoryStore {
         }
         if (stored != null) {
             directory.mergeDelta(stored.content());
+            storedBootId = stored.content().cursor().bootId();
             storedAddresses = stored.content().members().stream()
                     .map(MemberRecord::node)
                     .filter(node -> node.nodeId().equals(environment.nodeId()))
@@ -90,6 +92,11 @@ final class DirectoryStore {
     /** Returns the addresses that {@link #load} has found for this node itself. */
     List<String> getStoredAddresses() {
         return storedAddresses;
+    }
+
+    /** Returns the boot ID of the process that saved what {@link #load} has found, or 0. */
+    long getStoredBootId() {
+        return storedBootId;
     }
 
     /** Saves the directory and then the cluster ID. */

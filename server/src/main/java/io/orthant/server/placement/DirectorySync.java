@@ -264,6 +264,7 @@ final class DirectorySync {
 
     private void handleControllerReply(String controllerNodeId, ReportReply reply) {
         directory.mergeDelta(reply.delta());
+        membership.stopIfIdWasReused();
         unansweredPeriodCount = 0;
         controllerNodeCount = reply.nodeCount();
         if (directory.isRemoved(environment.nodeId())) {

@@ -51,6 +51,7 @@ final class Membership {
     private final List<String> seedAddresses;
     private final ClusterChoice clusterChoice;
     private final DuplicateGuard duplicateGuard;
+    private final RemovedDiskGuard removedDiskGuard;
 
     /** The joiners whose known address is being probed. They repeat their requests. */
     private final Set<String> probedNodeIds = new TreeSet<>();
@@ -86,6 +87,7 @@ final class Membership {
                 .toList();
         clusterChoice = new ClusterChoice(environment.loop(), this.seedAddresses);
         duplicateGuard = new DuplicateGuard(environment, transport, directory);
+        removedDiskGuard = new RemovedDiskGuard(environment, directory, store);
     }
 
     void start() {
@@ -96,6 +98,7 @@ final class Membership {
         if (clusterId != 0) {
             transport.setClusterId(clusterId);
         }
+        removedDiskGuard.start();
         duplicateGuard.start(hasJoined(), store.getStoredAddresses());
         nextSeedIndex = environment.random().nextInt(Math.max(1, seedAddresses.size()));
         contactSeeds();
@@ -104,6 +107,11 @@ final class Membership {
     /** Runs {@code task} once no other process has answered as this node. */
     void runAfterDuplicateCheck(Runnable task) {
         duplicateGuard.runAfterCheck(task);
+    }
+
+    /** See {@link RemovedDiskGuard#checkMetadata}. */
+    void stopIfIdWasReused() {
+        removedDiskGuard.checkMetadata();
     }
 
     boolean hasJoined() {

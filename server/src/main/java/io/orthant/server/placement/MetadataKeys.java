@@ -46,6 +46,11 @@ final class MetadataKeys {
         return "node/" + nodeId;
     }
 
+    /** Returns the key of the boot ID of the last process that has joined with {@code nodeId} after a removal. */
+    static String getReuseKey(String nodeId) {
+        return "reused/" + nodeId;
+    }
+
     /** Returns the value of a removed node's key. The boot ID tells that process from a new node of the same name. */
     static String getRemovedValue(long bootId) {
         return REMOVED_PREFIX + bootId;

@@ -127,6 +127,15 @@ final class NodeTracker {
         return true;
     }
 
+    /** Replaces the record of a removed node. Otherwise the end of the removal would list the old address as running. */
+    void publishReusedId(NodeInfo node) {
+        MemberRecord known = directory.findMember(node.nodeId());
+        if (known != null && !known.node().address().equals(node.address())) {
+            LOGGER.info("Node {} is up at {}", node.nodeId(), node.address());
+            publishNodes(List.of(node.withState(NodeState.UP)));
+        }
+    }
+
     boolean hasJoiners() {
         return !joinersByNodeId.isEmpty();
     }

@@ -1,0 +1,118 @@
+package io.orthant.server.placement;
+
+import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.server.placement.PlacementMessages.DirectoryReply;
+import io.orthant.server.placement.PlacementMessages.NodeReport;
+import io.orthant.server.placement.PlacementMessages.ReportReply;
+import io.orthant.server.simulated.SimulatedDisk;
+import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import org.junit.jupiter.api.Test;
+
+/** The disk of the removed node n3, and a new node with that ID. */
+class RemovedDiskTest {
+    private final PlacementCluster cluster = PlacementCluster.found(1, 4, 0);
+    private final SimulatedDisk disk = cluster.getNode("n3").machine().getDisk();
+
+    @Test
+    void removedDiskStaysOutAfterItsIdWasReused() {
+        SimulatedDisk.Image removedDisk = removeNodeAndReuseId();
+        cluster.runFor(5);
+        cluster.killNode("n3");
+        disk.restoreImage(removedDisk, true);
+
+        cluster.restartNode("n3");
+
+        assertProcessExits();
+    }
+
+    @Test
+    void secondReuseEndsTheDiskOfTheFirst() {
+        removeNodeAndReuseId();
+        cluster.runFor(5);
+        SimulatedDisk.Image removedDisk = removeNodeAndReuseId();
+        cluster.killNode("n3");
+        disk.restoreImage(removedDisk, true);
+
+        cluster.restartNode("n3");
+
+        assertProcessExits();
+    }
+
+    @Test
+    void replacedDiskOfAReusedIdStaysAMemberAfterARestart() {
+        removeNodeAndReuseId();
+        cluster.runFor(5);
+        cluster.killNode("n3");
+        disk.deleteAllFiles();
+        cluster.restartNode("n3");
+        cluster.runFor(5);
+        cluster.killNode("n3");
+
+        cluster.restartNode("n3");
+        cluster.runFor(10);
+
+        assertThat(isNodeUp()).isTrue();
+    }
+
+    @Test
+    void newDiskStaysAMemberIfItsFirstProcessNeverLearnedOfItsAdmission() {
+        cluster.simulation
+                .getNetwork()
+                .setInterceptor((_, receiverNodeId, message) -> receiverNodeId.equals("n3")
+                                && (message instanceof ReportReply || message instanceof DirectoryReply)
+                        ? Interceptor.DROP
+                        : 0);
+        removeNodeAndReuseId();
+        cluster.killNode("n3");
+        cluster.simulation.getNetwork().setInterceptor(null);
+
+        cluster.restartNode("n3");
+        cluster.runFor(10);
+
+        assertThat(isNodeUp()).isTrue();
+    }
+
+    @Test
+    void reusedIdIsNeverListedWithTheRemovedAddress() {
+        // The simulated machine keeps its address, so only the reports name another.
+        NodeInfo newNode = new NodeInfo("n3", "new:7701", "http://new", "", NodeState.UP);
+        cluster.simulation
+                .getNetwork()
+                .setRewriter((senderNodeId, _, message) -> senderNodeId.equals("n3")
+                                && message instanceof NodeReport report
+                                && report.hasJoinedEmpty()
+                        ? new NodeReport(
+                                newNode, report.bootId(), true, report.ranges(), report.request(), report.sendNanos())
+                        : message);
+
+        removeNodeAndReuseId();
+
+        assertThat(cluster.getView("n0").findNode("n3")).isEqualTo(newNode);
+    }
+
+    /** Returns the image of the removed disk, as soon as the controller lists the new node. */
+    private SimulatedDisk.Image removeNodeAndReuseId() {
+        cluster.killNode("n3");
+        SimulatedDisk.Image removedDisk = disk.copyImage();
+        cluster.await(cluster.getAdmin("n0").removeNode("n3", TIMEOUT));
+        cluster.runFor(5);
+        disk.deleteAllFiles();
+        cluster.restartNode("n3");
+        cluster.simulation.waitUntil(() -> cluster.getView("n0").findNode("n3") != null, TIMEOUT);
+        return removedDisk;
+    }
+
+    private void assertProcessExits() {
+        assertThatThrownBy(() -> cluster.runFor(10)).hasStackTraceContaining("node n3 was removed from the cluster");
+        assertThat(cluster.getRunningNodeIds()).doesNotContain("n3");
+        assertThat(disk.listFiles()).contains(DuplicateMarker.FILE_NAME);
+    }
+
+    private boolean isNodeUp() {
+        NodeInfo node = cluster.getView("n0").findNode("n3");
+        return node != null && node.state() == NodeState.UP;
+    }
+}
