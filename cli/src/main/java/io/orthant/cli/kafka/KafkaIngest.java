@@ -56,6 +56,12 @@ public final class KafkaIngest {
     /** The pairs that wait in all partitions together, at about 150 bytes each; more lengthens collections. */
     private static final int MAX_BACKLOG_PAIRS = 160_000;
 
+    /**
+     * A poll can exceed {@link #MAX_BACKLOG_PAIRS}. Beyond this many pairs, an eighth of the heap, its remaining records are fetched
+     * again later instead of being decoded.
+     */
+    private static final long MAX_DECODED_PAIRS = Runtime.getRuntime().maxMemory() / 8 / 150;
+
     /** How long loaded partitions wait for one whose leader does not answer. */
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(10);
 
@@ -150,7 +156,6 @@ public final class KafkaIngest {
         this.sender = sender;
         this.cursors = cursors;
         idScheme = IdScheme.of(idType);
-        properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
         properties.putAll(settings.clientProperties());
@@ -255,7 +260,7 @@ public final class KafkaIngest {
                 return pairCount;
             }
             // Paused partitions deliver nothing, while polling keeps this consumer in its group during an outage.
-            long backlogLimit = isDraining ? 0 : Math.max(1, MAX_BACKLOG_PAIRS / Math.max(1, writers.size()));
+            long backlogLimit = isDraining ? 0 : getPartitionBacklogLimit();
             writers.forEach((partition, writer) -> {
                 if (writer.getBacklogWeight() >= backlogLimit
                         || barriers.isBlocked(partition)
@@ -293,6 +298,10 @@ public final class KafkaIngest {
             topics.checkCleanupPolicies();
             committer.advanceCommits();
         }
+    }
+
+    private long getPartitionBacklogLimit() {
+        return Math.max(1, MAX_BACKLOG_PAIRS / Math.max(1, writers.size()));
     }
 
     /** Returns whether a result is due soon that lets a partition continue. */
@@ -366,8 +375,16 @@ public final class KafkaIngest {
             List<ConsumerRecord<byte[], byte[]>> records,
             @Nullable OffsetAndMetadata nextPosition) {
         PartitionWriter writer = Objects.requireNonNull(writers.get(partition));
+        long otherBacklogWeight = writers.values().stream()
+                        .mapToLong(PartitionWriter::getBacklogWeight)
+                        .sum()
+                - writer.getBacklogWeight();
+        // A partition that is not paused must accept a record, even if blocked partitions hold the other pairs.
+        long maxBacklogWeight = Math.max(getPartitionBacklogLimit(), MAX_DECODED_PAIRS - otherBacklogWeight);
         for (ConsumerRecord<byte[], byte[]> record : records) {
-            if (!writer.isInherited(record.offset()) && !barriers.admitRecord(partition, record.timestamp())) {
+            if (!writer.isInherited(record.offset())
+                    && (writer.getBacklogWeight() >= maxBacklogWeight
+                            || !barriers.admitRecord(partition, record.timestamp()))) {
                 OffsetAndMetadata position = new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
                 writer.skipTo(position);
                 consumer.seek(partition, position);

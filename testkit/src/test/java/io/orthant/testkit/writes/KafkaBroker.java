@@ -34,6 +34,8 @@ import org.assertj.core.api.ThrowingConsumer;
 
 /** A real single-node broker in KRaft mode, in its own process on loopback, and consumer processes for it. */
 final class KafkaBroker implements AutoCloseable {
+    private static final String DEFAULT_HEAP = "512m";
+
     final String address;
     final Admin admin;
 
@@ -250,10 +252,14 @@ final class KafkaBroker implements AutoCloseable {
 
     /** Starts {@code orthant ingest kafka} with a group that is named like the topic. */
     Process startIngest(String topic, LocalCluster cluster, String... options) throws IOException {
+        return startIngestWithHeap(DEFAULT_HEAP, topic, cluster, options);
+    }
+
+    Process startIngestWithHeap(String heap, String topic, LocalCluster cluster, String... options) throws IOException {
         List<String> arguments = new ArrayList<>(List.of("ingest", "kafka", "--bootstrap-servers", address));
         arguments.addAll(List.of("--topic", topic, "--group", topic, "--url", String.join(",", cluster.getUrls())));
         arguments.addAll(List.of(options));
-        return startJava(Main.class.getName(), arguments.toArray(String[]::new));
+        return startJavaWithHeap(heap, Main.class.getName(), arguments.toArray(String[]::new));
     }
 
     /** Returns the output of all processes. */
@@ -277,9 +283,13 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     private Process startJava(String mainClass, String... arguments) throws IOException {
+        return startJavaWithHeap(DEFAULT_HEAP, mainClass, arguments);
+    }
+
+    private Process startJavaWithHeap(String heap, String mainClass, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
+                "-Xmx" + heap,
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
                 "-cp",
                 System.getProperty("java.class.path"),

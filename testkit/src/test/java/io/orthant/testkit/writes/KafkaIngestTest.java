@@ -107,6 +107,44 @@ class KafkaIngestTest {
         assertThat(Files.readAllLines(deadLetters)).singleElement().asString().contains("\"offset\":1");
     }
 
+    /** One fetch holds all records, whose 2 million decoded IDs would take about 100 MB. */
+    @Test
+    void appliesABacklogWhoseDecodedIdsExceedTheHeap(@TempDir Path directory) throws Exception {
+        int recordCount = 100;
+        broker.createTopic(new NewTopic("backlog", 1, (short) 1).configs(Map.of("compression.type", "gzip")));
+        for (int index = 0; index < recordCount; index++) {
+            broker.produceValue(
+                    "backlog", 0, "{\"op\":\"add\",\"tag\":\"a\",\"user_ids\":[" + "0,".repeat(19_999) + index + "]}");
+        }
+        broker.flushRecords();
+        try (LocalCluster target = LocalCluster.start(
+                        directory,
+                        LocalClusterOptions.ofFreePorts(1).withHeap("256m").withIdType(IdType.STRING));
+                OrthantClient reader = target.createClientBuilder().build()) {
+            Process ingest = broker.startIngestWithHeap("64m", "backlog", target, "--stop-at-end");
+
+            assertThat(ingest.waitFor()).as(broker.readLog()).isZero();
+            assertThat(reader.count("a")).isEqualTo(recordCount);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Kafka's client limits a poll by its number of records, not by their decompressed size",
+            withExceptions = AssertionError.class)
+    void appliesABacklogWhoseDecompressedRecordsExceedTheHeap() throws Exception {
+        broker.createTopic(new NewTopic("padded", 1, (short) 1).configs(Map.of("compression.type", "gzip")));
+        String value = "{\"op\":\"add\",\"tag\":\"padded\",\"user_id\":1}" + " ".repeat(900_000);
+        for (int index = 0; index < 80; index++) {
+            broker.produceValue("padded", 0, value);
+        }
+        broker.flushRecords();
+
+        assertThat(broker.startIngestWithHeap("64m", "padded", cluster, "--stop-at-end")
+                        .waitFor())
+                .isZero();
+    }
+
     @Test
     void deletesAndSuppressesUsersInTheOrderOfTheRecords(@TempDir Path directory) throws Exception {
         broker.createTopic("erasures", 1);
