@@ -85,6 +85,24 @@ final class ConnectionPool implements AutoCloseable {
                 .acquireConnection(timeout);
     }
 
+    /** Like {@link #acquire}, but blocks, and fails after {@code timeout} even if an error has ended the event loops. */
+    Connection awaitConnection(URI url, Duration timeout) {
+        CompletableFuture<Connection> connection = acquire(url, timeout);
+        CompletableFuture<Connection> result = connection
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    throw failure instanceof TimeoutException
+                            ? createTimeoutFailure(url)
+                            : OrthantException.from(failure);
+                });
+        try {
+            return Dispatcher.await(result);
+        } finally {
+            // After an interrupt, the next waiter gets the connection.
+            connection.cancel(false);
+        }
+    }
+
     @Override
     public synchronized void close() {
         if (!isClosed) {
@@ -100,8 +118,7 @@ final class ConnectionPool implements AutoCloseable {
                 isTls ? MAX_HANDSHAKE_COUNT : Integer.MAX_VALUE,
                 /* isOrderedByDeadline= */ sharedLoops.equals(SharedEventLoops.BULK),
                 idleListener -> connectAfter(isTls ? reserveHandshake() : 0, url, idleListener),
-                () -> createConnectFailure(
-                        url, new TimeoutException("no connection became available within the timeout")));
+                () -> createTimeoutFailure(url));
     }
 
     /** Returns the nanoseconds for which the caller must delay its handshake. */
@@ -215,6 +232,10 @@ final class ConnectionPool implements AutoCloseable {
         return cause.getCause() instanceof CertificateException
                 ? "its certificate is not trusted; check the CA file and the host name (" + message + ")"
                 : message;
+    }
+
+    private static OrthantException createTimeoutFailure(URI url) {
+        return createConnectFailure(url, new TimeoutException("no connection became available within the timeout"));
     }
 
     private static OrthantException createConnectFailure(URI url, @Nullable Throwable cause) {

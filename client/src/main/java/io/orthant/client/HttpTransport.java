@@ -93,7 +93,7 @@ final class HttpTransport implements AutoCloseable {
                 Request.BINARY);
         HttpUtil.setTransferEncodingChunked(request, true);
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        Connection connection = Dispatcher.await(bulkPool.acquire(url, timeout));
+        Connection connection = bulkPool.awaitConnection(url, timeout);
         Channel channel = connection.getChannel();
         try {
             byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
@@ -137,7 +137,7 @@ final class HttpTransport implements AutoCloseable {
     InputStream download(URI url, Request request) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         ResponseStream stream = new ResponseStream(result, request.timeout());
-        Connection connection = Dispatcher.await(bulkPool.acquire(url, request.timeout()));
+        Connection connection = bulkPool.awaitConnection(url, request.timeout());
         try {
             connection.start(new Connection.Exchange(createRequest(url, request), cluster, null, stream, null, result));
             awaitWithin(url, stream.getOpened(), request.timeout());

@@ -1,10 +1,12 @@
 package io.orthant.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -49,6 +51,27 @@ class ConnectionPoolTest extends StubNodeFixture {
             assertThat(waiting)
                     .allMatch(connection ->
                             HttpTransport.isConnectFailure(catchFailure(() -> Dispatcher.await(connection))));
+        }
+    }
+
+    @Test
+    void transfersFailWithinTheirTimeoutIfTheEventLoopsRunNoTask() throws Exception {
+        URI url = URI.create(startNode(StubNode.PAUSED).getUrl());
+        Duration timeout = Duration.ofMillis(100);
+        CompletableFuture<Void> testEnd = new CompletableFuture<>();
+        SharedEventLoops.BULK.acquire().forEach(loop -> loop.execute(testEnd::join));
+        try (HttpTransport transport =
+                new HttpTransport(new ClientOptions(List.of(url), null, null, TIMEOUT, TIMEOUT, false, false, false))) {
+            Request export = new Request("/v1/export", Request.JSON, null, timeout, RequestKind.SCAN);
+
+            assertThatThrownBy(() -> transport.upload(url, "/v1/import", InputStream.nullInputStream(), timeout))
+                    .isInstanceOfSatisfying(
+                            OrthantException.class,
+                            failure -> assertThat(failure).matches(HttpTransport::isConnectFailure));
+            assertThatThrownBy(() -> transport.download(url, export)).hasMessageContaining("within the timeout");
+        } finally {
+            testEnd.complete(null);
+            SharedEventLoops.BULK.release();
         }
     }
 
