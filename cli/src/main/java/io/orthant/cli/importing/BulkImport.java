@@ -105,12 +105,15 @@ public final class BulkImport {
             }
             validate(sources);
             List<Source> slices = splitSources();
-            isOrdered = slices.size() == 1 || !sources.parallelStream().allMatch(settings::isAddOnly);
+            isOrdered = slices.size() == 1
+                    || !ReaderBudget.streamSources(sources, settings.columns()).allMatch(settings::isAddOnly);
             uploads = isOrdered ? sources : slices;
             uploads.stream()
                     .filter(upload -> upload.slice() != null)
                     .forEach(slice -> pendingSliceCounts.merge(slice.opener(), 1, Integer::sum));
-            int workerCount = isOrdered ? 1 : Math.min(settings.parallelism(), uploads.size());
+            int maxReaderCount = ReaderBudget.computeMaxReaderCount(uploads, settings.columns());
+            int workerCount =
+                    isOrdered ? 1 : Math.min(Math.min(settings.parallelism(), maxReaderCount), uploads.size());
             Callable<Boolean> worker = this::uploadSources;
             for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(workerCount, worker))) {
                 result.get();

@@ -2,6 +2,7 @@ package io.orthant.cli.importing;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -14,17 +15,27 @@ import io.orthant.server.ingest.InvalidImportException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file as CSV, so that both formats have the same rules for columns, IDs and tags. */
 final class ParquetInputStream extends GeneratedInputStream {
     private static final int PIECE_BYTES = 60 << 10;
+
+    /** An allowance for read-ahead, which crosses row groups. A page can hold a whole column of a row group. */
+    private static final int PREFETCHED_GROUP_COUNT = 8;
+
+    /** For a reader's batches of rows and its upload. */
+    private static final long BASE_HEAP_BYTES = 32 << 20;
 
     /** The daemon threads that decode the pages of all files. Four outpace the threads that format rows. */
     static final HardwoodContext DECODERS = HardwoodContext.create(4);
@@ -114,6 +125,40 @@ final class ParquetInputStream extends GeneratedInputStream {
         } catch (RuntimeException e) {
             throw createReadError(e);
         }
+    }
+
+    /** Estimates the heap of one reader of {@code slice}, or of all rows if it is null. */
+    static long estimateHeapBytes(Path path, @Nullable RowSlice slice, TableColumns columns) throws IOException {
+        try (ParquetFileReader file = openFile(path)) {
+            Set<String> readNames = file.getFileSchema().getRootNode().children().stream()
+                    .filter(field -> isRead(field, columns))
+                    .map(SchemaNode::name)
+                    .collect(Collectors.toSet());
+            List<Long> groupByteCounts = new ArrayList<>();
+            long startRow = 0;
+            for (RowGroup group : file.getFileMetaData().rowGroups()) {
+                if (slice == null || (startRow >= slice.startRow() && startRow < slice.endRow())) {
+                    groupByteCounts.add(estimateDecodedBytes(group, readNames));
+                }
+                startRow += group.numRows();
+            }
+            return BASE_HEAP_BYTES
+                    + groupByteCounts.stream()
+                            .sorted(Comparator.reverseOrder())
+                            .limit(PREFETCHED_GROUP_COUNT)
+                            .reduce(0L, Long::sum);
+        } catch (RuntimeException e) {
+            throw createReadError(e);
+        }
+    }
+
+    /** The factor allows for the object of each string, and for the buffer of a page beside its values. */
+    private static long estimateDecodedBytes(RowGroup group, Set<String> columnNames) {
+        return group.columns().stream()
+                .map(ColumnChunk::metaData)
+                .filter(chunk -> columnNames.contains(chunk.pathInSchema().topLevelName()))
+                .mapToLong(chunk -> 2 * (chunk.totalUncompressedSize() + Long.BYTES * chunk.numValues()))
+                .sum();
     }
 
     @Override

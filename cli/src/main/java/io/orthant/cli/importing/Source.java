@@ -89,6 +89,20 @@ public record Source(
                 : slices.stream().map(this::selectRows).toList();
     }
 
+    /** Returns about the heap that reading takes if this is a Parquet file, and otherwise 0. */
+    long estimateHeapBytes(TableColumns columns) {
+        if (file == null) {
+            return 0;
+        }
+        try (InputStream stored = new BufferedInputStream(opener.open())) {
+            return peekHex(stored).equals(PARQUET_PREFIX)
+                    ? ParquetInputStream.estimateHeapBytes(file, slice, columns)
+                    : 0;
+        } catch (IOException _) {
+            return 0; // The upload reports the error.
+        }
+    }
+
     private Source selectRows(RowSlice rows) {
         String rowsLocation =
                 String.format(Locale.ROOT, "%s, rows %,d to %,d", location, rows.startRow() + 1, rows.endRow());

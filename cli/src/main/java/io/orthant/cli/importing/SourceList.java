@@ -142,7 +142,9 @@ final class SourceList implements Closeable {
                                 .distinct()
                                 .count()
                         == inputs.size();
-        return inputs.size() > 1 && !hasSeparateTags && inputs.parallelStream().anyMatch(settings::mayRemoveUsers);
+        return inputs.size() > 1
+                && !hasSeparateTags
+                && ReaderBudget.streamSources(inputs, settings.columns()).anyMatch(settings::mayRemoveUsers);
     }
 
     /** Checks {@code absolutePaths}, because the argument may name a partition, a file in it or a link to these, instead of the table. */

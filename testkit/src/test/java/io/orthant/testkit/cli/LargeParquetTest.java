@@ -42,6 +42,22 @@ class LargeParquetTest {
     }
 
     @Test
+    void opensOnlyTheReadersThatFitTheHeap() throws IOException {
+        Shell.Result result = importWithHeap("52m");
+
+        assertThat(result.output()).as(result.errors()).contains("2,100,000 pairs from 1 file ");
+    }
+
+    @Test
+    void exitsAtOnceIfTheHeapIsExhausted() throws IOException {
+        Shell.Result result = importWithHeap("12m");
+
+        assertThat(result.exitCode()).as(result.errors()).isEqualTo(3);
+        assertThat(result.errors()).contains("Terminating due to java.lang.OutOfMemoryError");
+        assertThat(result.output()).isEmpty();
+    }
+
+    @Test
     void appliesRemovalsInTheOrderOfTheRows() throws IOException {
         shell.runOrthant("import", TABLES.resolve("large-ordered.parquet"), "--tag", "ordered");
 
@@ -55,5 +71,12 @@ class LargeParquetTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.errors()).contains("rows 1,500,001 to 1,750,000: line 2: user_id is empty");
+    }
+
+    private static Shell.Result importWithHeap(String heap) throws IOException {
+        Shell limited = new Shell(directory, Shell.CHECKOUT);
+        limited.setVariable("ORTHANT_URL", cluster.getUrls().getFirst());
+        limited.setVariable("ORTHANT_JAVA_OPTS", "-Xmx" + heap);
+        return limited.tryOrthant("import", TABLES.resolve("large.parquet"), "--tag-columns", "block");
     }
 }
