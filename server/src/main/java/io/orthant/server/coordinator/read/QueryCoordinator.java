@@ -23,6 +23,7 @@ import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.coordinator.read.service.AsyncSemaphore;
+import io.orthant.server.coordinator.read.service.FrameAdmission;
 import io.orthant.server.coordinator.read.service.FrameService;
 import io.orthant.server.coordinator.read.service.PinTable;
 import io.orthant.server.coordinator.read.service.ReplacedVersions;
@@ -79,7 +80,8 @@ public final class QueryCoordinator {
     private final EventLoop loop;
     private final PinTable pins;
     private final ReplacedVersions replacedVersions;
-    private final FrameService frameService;
+    private final FrameAdmission frameAdmission;
+    private final JobAdmission jobAdmission;
     private final SelectService selectService;
     private final TagCountService tagCountService;
     private final ClientQueues clientQueues;
@@ -105,7 +107,9 @@ public final class QueryCoordinator {
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(environment, replicas);
         replacedVersions = new ReplacedVersions(environment, replicas);
-        frameService = new FrameService(environment, replicas, pins, replacedVersions);
+        frameAdmission =
+                new FrameAdmission(environment, new FrameService(environment, replicas, pins, replacedVersions));
+        jobAdmission = new JobAdmission(environment);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         clientQueues = new ClientQueues(loop);
@@ -124,7 +128,7 @@ public final class QueryCoordinator {
         replacedVersions.start(services.transport());
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
-                case Request.Frame frame -> frameService.handleFrame(frame, call);
+                case Request.Frame frame -> frameAdmission.handleFrame(frame, call);
                 case Request.Delegate delegate -> services.dispatcher().handleDelegate(delegate, call);
                 case Request.SelectIds select -> selectService.handleRequest(select, call);
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
@@ -319,7 +323,10 @@ public final class QueryCoordinator {
 
     private <T> CompletableFuture<T> submitJob(
             CheckedJob job, ReadOptions options, Function<CheckedJob.Answer, T> converter) {
-        return submitRequest(options, job.isCheap(), context -> job.run(context).thenApply(converter));
+        return submitRequest(
+                options,
+                job.isCheap(),
+                context -> jobAdmission.runJob(job, context).thenApply(converter));
     }
 
     private <T> CompletableFuture<T> submitResult(

@@ -28,6 +28,7 @@ public final class RpcServer {
         private final long deadlineNanos;
         private final Trace trace = new Trace(loop.getNanoTime());
         private volatile boolean isCancelled;
+        private Runnable responseListener = () -> {};
 
         private ActiveCall(CallKey key, long deadlineNanos) {
             this.key = key;
@@ -56,8 +57,14 @@ public final class RpcServer {
             transport.send(key.senderNodeId(), Transport.Lane.INTERACTIVE, new Message.StallNotice(key.callId()));
         }
 
+        /** Sets the only listener, which {@link #respond} runs also if the call is abandoned. */
+        public void setResponseListener(Runnable listener) {
+            responseListener = listener;
+        }
+
         public void respond(Response response) {
             activeCalls.remove(key);
+            responseListener.run();
             if (!isAbandoned()) {
                 boolean isLarge = response instanceof Response.IdBlock || response instanceof Response.TagTotals;
                 Transport.Lane lane = isLarge ? Transport.Lane.BULK : Transport.Lane.INTERACTIVE;
