@@ -22,6 +22,9 @@ final class LogHolds {
     /** A hold ends once its member has neither requested a chunk nor stored an entry for this long. */
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** A member that has requested no chunk this long after an offer has declined it. */
+    private static final long OFFER_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** A link that is faster than the updates carries the files before the updates reach their size. The rest covers the load. */
     private static final int MAX_SPILL_BYTES_PER_FILE_BYTE = 2;
 
@@ -59,6 +62,19 @@ final class LogHolds {
         this.host = host;
         this.environment = environment;
         this.memory = memory;
+    }
+
+    /** Starts a hold, because a checkpoint may trim the entries after {@code imageIndex} before the first chunk request arrives. */
+    void recordOffer(Replica replica, int replicaId, long imageIndex, long nowNanos) {
+        Leader leader = replica.getRaft().getLeaderRole();
+        if (leader != null) {
+            holds.computeIfAbsent(new Recipient(leader, replicaId), _ -> {
+                Hold hold = new Hold(replica);
+                hold.imageIndex = imageIndex;
+                hold.activeNanos = nowNanos - EXPIRY_NANOS + OFFER_EXPIRY_NANOS;
+                return hold;
+            });
+        }
     }
 
     /** @param imageIndex that of the last offer to the member */

@@ -204,6 +204,7 @@ final class SnapshotSender {
         }
         offerNanos.put(recipient, nowNanos);
         offered.imageIndex = image.index();
+        checkpointer.getLogHolds().recordOffer(replica, member.replicaId(), image.index(), nowNanos);
         for (SegmentFile file : replica.getPersistence().getFiles()) {
             offered.names.add(file.getName());
             if (pins.put(file.getName(), new Pin(file, nowNanos)) == null) {
