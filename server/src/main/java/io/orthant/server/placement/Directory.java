@@ -156,10 +156,13 @@ final class Directory {
         return MetadataKeys.isRemovedValue(metadata.values().get(MetadataKeys.getNodeKey(nodeId)));
     }
 
-    /** Returns this node's record; if its address has changed, one that outranks all of that controller's term. */
+    /**
+     * Returns this node's record; if its address has changed, one that outranks all of that controller's term. A process whose
+     * address the cluster has listed and then changed was replaced, and must not outrank its replacement.
+     */
     MemberRecord refreshOwnRecord() {
         MemberRecord known = Objects.requireNonNull(findMember(self.nodeId()));
-        if (known.node().address().equals(self.address())) {
+        if (known.node().address().equals(self.address()) || acceptedAddressVersion > 0) {
             return known;
         }
         MemberRecord renewed = new MemberRecord(self, ((known.version() >> Integer.SIZE) + 1) << Integer.SIZE);

@@ -64,6 +64,17 @@ class DuplicateGuardTest {
     }
 
     @Test
+    void replacedProcessDoesNotOutrankItsReplacement() {
+        mergeRecord(ADDRESS, 5);
+        mergeRecord(OTHER_ADDRESS, 7);
+        directory.mergeMembers(List.of(directory.refreshOwnRecord()));
+
+        deliverNotice(7L);
+
+        assertThat(hasStopped).isTrue();
+    }
+
+    @Test
     void noticeWithoutAVersionStopsTheProcess() {
         mergeRecord(ADDRESS, 5);
 
